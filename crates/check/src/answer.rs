@@ -96,6 +96,9 @@ pub struct Answer {
     /// Of the members: those that are out but whose logs reach into the window, and how far their logs count.
     #[serde(skip)]
     pub leavers: Vec<(inquest_roster::NodeId, inquest_roster::Time)>,
+    /// Of a saved answer's graph: the links that only a trial can show in full, each by the ids of its ends.
+    #[serde(skip)]
+    pub tried: Vec<(String, String)>,
     /// The latest changes in the window, oldest first.
     pub changes: Vec<Change>,
     pub change_count: u64,

@@ -5,8 +5,8 @@ use inquest_log::notes::{NoteShelf, Plan};
 use inquest_roster::{Format, NodeId, Roster, Rosters, Signed, Timing};
 use inquest_rules::{ParseError, Program};
 
-use crate::Memo;
 use crate::notes::FleetPages;
+use crate::{Answer, Memo};
 
 /// The most pages of notes that an asker keeps. Once they are read, they take about four times as much.
 const NOTES_BYTES: usize = 256 << 20;
@@ -23,6 +23,8 @@ pub struct Cluster {
     notes: Arc<NoteShelf>,
     fleet_pages: Arc<FleetPages>,
     pub(crate) highest_cap: usize,
+    /// See [`Cluster::proving`].
+    pub(crate) claims: Option<Arc<Answer>>,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -47,7 +49,15 @@ impl Cluster {
         let notes = NoteShelf::new(NOTES_BYTES / rosters.latest().nodes.len().max(1));
         let notes = Arc::new(notes.with_overflow(NOTES_OVERFLOW_BYTES));
         let (memo, fleet_pages) = (Memo::default(), Arc::new(FleetPages::new(FLEET_PAGES_BYTES)));
-        Ok(Self { rosters, programs, memo, notes, fleet_pages, highest_cap: usize::MAX })
+        Ok(Self {
+            rosters,
+            programs,
+            memo,
+            notes,
+            fleet_pages,
+            highest_cap: usize::MAX,
+            claims: None,
+        })
     }
 
     /// The same cluster, in which no search goes further than this. It lets small tests meet every cap.
@@ -64,6 +74,11 @@ impl Cluster {
     /// For an asker: the same cluster, which remembers the signatures that have passed.
     pub fn remembering(self) -> Self {
         Self { rosters: self.rosters.remembering_signatures(), ..self }
+    }
+
+    /// The same cluster, under which a question gets no search, and has the graph of this answer proven.
+    pub fn proving(self, saved: Arc<Answer>) -> Self {
+        Self { claims: Some(saved), memo: Memo::default(), ..self }
     }
 
     /// What all questions under this cluster and its clones share.
@@ -90,6 +105,7 @@ impl Cluster {
         let programs = self.programs.get(..=version as usize)?.to_vec();
         Some(Self {
             highest_cap: self.highest_cap,
+            claims: self.claims.clone(),
             rosters: self.rosters.up_to(version)?,
             programs,
             memo: self.memo.clone(),

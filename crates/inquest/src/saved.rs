@@ -58,8 +58,14 @@ pub async fn check(args: Check, dir: &Dir, json: bool) -> anyhow::Result<ExitCod
     if let Some(file) = checked.unconfirmed.as_ref().filter(|_| may_ask)
         && let Ok(asker) = Asker::open(dir)
     {
-        match asker.ask_again(file).await {
-            Ok(new) => checked.compare_with(new.answer),
+        let again = async {
+            let new = asker.ask(file.question.clone()).await?.answer;
+            let drawn =
+                if file.is_older { Some(asker.ask_again(file).await?.answer) } else { None };
+            anyhow::Ok((new, drawn))
+        };
+        match again.await {
+            Ok((new, drawn)) => checked.compare_with(new, drawn),
             Err(error) => exit::complain(&format!("The cluster could not be asked again: {error}")),
         }
     }
@@ -144,7 +150,7 @@ fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
             );
         }
         if checked.matches == Match::Unsearched {
-            text += "CHECKS  an earlier release saved it, so the search for further causes, effects and liars went\n        only as far as its pages go. In reach of the cluster, `check` without --roster finishes it\n";
+            text += "CHECKS  an earlier release saved it. Its vertices, links and faults are proven, but it was not searched again:\n        which causes and effects it names, its trials and its notes are that release's word, and a liar may\n        lie beyond its pages. In reach of the cluster, `check` without --roster searches again\n";
         }
         text += &Screen::new(answer, TimeZone::system()).verdict();
     }

@@ -212,7 +212,7 @@ impl Asker {
         self.walk_under_seal(question, watch, outlet, None).instrument(span).await
     }
 
-    /// Asks the question of a saved answer, and also checks all that the file shows.
+    /// Proves a saved answer's own graph from the cluster's logs, with no search.
     pub async fn ask_again(&self, file: &Unconfirmed) -> Result<Inquiry, AskError> {
         self.walk_under_seal(file.question.clone(), |_| {}, None, Some(file)).await
     }

@@ -124,6 +124,12 @@ impl Pattern {
         self.keys_only().with_columns(self.given().take(kept))
     }
 
+    /// The same keys, with every column open that names a node.
+    pub fn at_any_node(&self) -> Self {
+        let keys = self.columns().take(self.shape.key_columns());
+        Self::new(self.shape, self.space(), keys.map(|(ty, it)| it.filter(|_| ty != Type::Node)))
+    }
+
     /// The other end, if this is a message and names one.
     #[inline]
     pub fn peer(&self) -> Option<NodeId> {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use inquest_roster::{NodeId, Position};
 
 use crate::expr::{Env, ME, Slots};
-use crate::rule::{Atom, Check, Role, Rule};
+use crate::rule::{Atom, Body, Check, Role, Rule};
 use crate::{Cause, Event, Kind, Pattern, Program, RuleId, Table, Tuple};
 
 impl Program {
@@ -59,18 +59,47 @@ impl Program {
 
     /// The keys that the rules for some keys read themselves.
     pub fn read_for(&self, me: NodeId, keys: &Pattern) -> Vec<Pattern> {
-        let (mut read, env) = (Vec::new(), &mut Env::default());
-        for rule in self.writers_of(keys.space()) {
-            env.start(me, &rule.body.constants);
-            let Some(bound) = rule.head.assume(keys.given(), rule.body.known, env) else {
+        let (rules, env) = (self.writers_of(keys.space()), &mut Env::default());
+        rules.flat_map(|it| self.read_by(me, (&it.head, &it.body), keys, env)).collect()
+    }
+
+    /// All keys, at any node, from which some versions of the rules can carry a change to these. That
+    /// includes `explain` rules.
+    pub fn upstream(versions: &[&Self], keys: &Pattern) -> Vec<Pattern> {
+        let (mut seen, mut queue) = (BTreeSet::new(), vec![keys.at_any_node()]);
+        let env = &mut Env::default();
+        while let Some(keys) = queue.pop() {
+            if !seen.insert(keys.clone()) {
                 continue;
-            };
-            read.extend(rule.body.reads().map(|(_, atom)| {
-                let given = atom.given(bound) & atom.key_mask();
-                atom.pattern(self.table_at(atom.space), given, env)
-            }));
+            }
+            queue.push(keys.outgoing());
+            for program in versions.iter().filter(|it| it.table_of(&keys).is_some()) {
+                let rules = program.writers_of(keys.space()).map(|it| (&it.head, &it.body));
+                let explanations = program.explanations().iter().map(|it| (&it.head, &it.body));
+                for (head, body) in
+                    rules.chain(explanations.filter(|it| it.0.space == keys.space()))
+                {
+                    let read = program.read_by(NodeId(0), (head, body), &keys, env);
+                    queue.extend(read.iter().map(Pattern::at_any_node));
+                }
+            }
         }
-        read
+        seen.into_iter().collect()
+    }
+
+    fn read_by(
+        &self,
+        me: NodeId,
+        (head, body): (&Atom, &Body),
+        keys: &Pattern,
+        env: &mut Env,
+    ) -> Vec<Pattern> {
+        env.start(me, &body.constants);
+        let Some(bound) = head.assume(keys.given(), body.known, env) else { return Vec::new() };
+        let read = body.reads().map(|(_, atom)| {
+            atom.pattern(self.table_at(atom.space), atom.given(bound) & atom.key_mask(), env)
+        });
+        read.collect()
     }
 
     /// The key of `read`, and those of its values that can decide whether a rule gives a tuple that

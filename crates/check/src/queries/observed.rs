@@ -21,6 +21,8 @@ const MAX_CHANGES: usize = 16_384;
 const MAX_LAST: usize = 256;
 /// How many runs of a feed are told apart in one span. The time before them counts as unseen.
 const MAX_RUNS: usize = 16;
+/// Through how many blocks a copy is sought.
+const COPY_BLOCKS: u64 = 256;
 /// After n blocks with leases that fall short, a search passes over n² times this much of the log.
 const STRIDE_MS: u64 = 10;
 
@@ -37,6 +39,8 @@ pub enum ObservedQuery {
     Record(Position),
     /// Only the times that the feed of these keys has not given.
     Unseen { keys: Pattern, from: Time, to: Time },
+    /// The same without what it replaced, from its copy in any snapshot at hand from shortly before a time.
+    Copy(Position, Time),
 }
 
 #[derive(Debug, Default)]
@@ -93,6 +97,17 @@ impl ObservedQuery {
             | Self::Changes { keys, from, to }
             | Self::Unseen { keys, from, to } => (keys, (*from).max(scope.cutoff()).min(*to), *to),
             Self::Last { keys, to, .. } => (keys, *to, *to),
+            &Self::Copy(position, time) => {
+                let last = view.log.block_by_time(time)?.number + 1;
+                let blocks = (last.saturating_sub(COPY_BLOCKS)..=last)
+                    .rev()
+                    .flat_map(|it| view.log.block(it));
+                let copy =
+                    blocks.flat_map(|it| view.log.standing(position, it.positions.end)).next();
+                seen.observations
+                    .extend(Observation::of(view, &copy.map_or_else(|| view.cause(position), Ok)?));
+                return Ok(Finding::Observed(Box::new(seen)));
+            }
             &Self::Record(position) => {
                 seen.observations.extend(Observation::read(view, &view.log.record(position)?)?);
                 return Ok(Finding::Observed(Box::new(seen)));

@@ -16,8 +16,8 @@ pub enum Match {
     /// An older [`CHECKER`](super::CHECKER) saved it. This one comes to the same conclusions, and has proven
     /// each of its vertices, but would show other ones or put them in another order.
     Redrawn,
-    /// An older checker saved it, and all that it shows is proven. Its proof lacks the pages for a newer
-    /// search, which could find a liar or a cause further on.
+    /// An older checker saved it, and its vertices, links and faults are proven. Its proof lacks pages that today's
+    /// search reads, which could find a liar or a cause further on.
     Unsearched,
     /// Its own proof does not confirm it, but the cluster has given the same answer again.
     Repeated,

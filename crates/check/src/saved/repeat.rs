@@ -1,41 +1,53 @@
 //! A saved answer that its own proof cannot confirm in full, beside the cluster's answer to the same question.
 
-use super::{Checked, Content, Match, compare};
+use std::sync::Arc;
+
+use super::{Checked, Content, Match, compare, older};
 use crate::{Answer, Cluster, Question};
 
 /// What an intact file says.
 #[derive(Debug)]
 pub struct Unconfirmed {
     pub question: Question,
-    pub(super) saved: Answer,
-    pub(super) checker: u32,
+    pub(super) saved: Arc<Answer>,
+    /// Whether an earlier release saved it.
+    pub is_older: bool,
 }
 
 impl Unconfirmed {
-    /// The cluster under which to ask again, so that all of the file's vertices are checked.
+    /// The cluster under which the question proves the file's own graph, with no search.
     pub fn drawn_in(&self, cluster: &Cluster) -> Cluster {
-        cluster.clone()
+        cluster.clone().proving(self.saved.clone())
     }
 }
 
 impl Checked {
     /// Holds an [`Unconfirmed`] answer against a new one. A gap on either side refutes nothing.
-    pub fn compare_with(&mut self, new: Answer) {
+    /// For an older file, `drawn` is the answer under [`Unconfirmed::drawn_in`].
+    pub fn compare_with(&mut self, new: Answer, drawn: Option<Answer>) {
         let (Some(file), Content::Answer { answer: own, has_former_notaries, .. }) =
             (self.unconfirmed.take(), &mut self.content)
         else {
             return;
         };
         let is_seal_sound = !*has_former_notaries || tells_no_more_of_its_seal(own, &new);
-        let Answer { seal, nearest, late, known_liars, .. } = Answer::clone(own);
-        let mut then = Answer { seal, nearest, late, known_liars, ..new.clone() };
-        let are_complete = file.saved.complete && new.complete;
-        (self.matches, **own) =
-            match compare::answers(file.saved, &mut then, true, file.checker < super::CHECKER) {
-                Ok(Match::Exact | Match::Redrawn) if is_seal_sound => (Match::Repeated, then),
-                Ok(Match::Revised(_)) | Err(_) if are_complete => (Match::Refuted, new),
-                _ => return,
-            };
+        let as_then = |answer: Answer| {
+            let Answer { seal, nearest, late, known_liars, .. } = Answer::clone(own);
+            Answer { seal, nearest, late, known_liars, ..answer }
+        };
+        let (mut then, saved) = (as_then(new.clone()), Arc::unwrap_or_clone(file.saved));
+        let are_complete =
+            saved.complete && new.complete && drawn.as_ref().is_none_or(|it| it.complete);
+        let mut matches = compare::answers(saved.clone(), &mut then, true, file.is_older);
+        if let (Ok(Match::Revised(_) | Match::Reworded), Some(drawn)) = (&matches, drawn) {
+            matches = Ok(older::judge(&saved, &as_then(drawn), &then));
+            then = saved;
+        }
+        (self.matches, **own) = match matches {
+            Ok(Match::Exact | Match::Redrawn) if is_seal_sound => (Match::Repeated, then),
+            Ok(Match::Revised(_)) | Err(_) if are_complete => (Match::Refuted, new),
+            _ => return,
+        };
     }
 }
 

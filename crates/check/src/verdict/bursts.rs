@@ -18,7 +18,7 @@ const MAX_CHOICES: usize = 8;
 
 impl<'w> Graph<'w> {
     pub fn start_at_burst(&mut self, node: NodeId, pattern: &'w Pattern) -> Option<()> {
-        self.start_at_change(node, pattern, None);
+        self.start_at_change(node, pattern);
         let query = TrailQuery::Bursts(Box::new(pattern.clone()));
         let TrailFinding::Bursts(bursts) = self.trail_query(node, query, None)? else {
             return None;

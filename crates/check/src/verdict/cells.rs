@@ -8,7 +8,7 @@ use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Position};
 use itertools::Itertools;
 
-use super::check::Compared;
+use super::kernel::Compared;
 use super::prover::{Id, Prover, Trust, Vertex};
 use super::retry::Retry;
 use crate::queries::{Finding, Step};
@@ -23,8 +23,8 @@ const MANY_STEPS: usize = 2048;
 #[derive(Default)]
 pub(super) struct Cells<'w> {
     steps: HashMap<(NodeId, Position), InCell<'w>>,
-    /// For each cell, the vertices that it has acquitted, each with its step.
-    acquitted: Vec<Vec<(usize, &'w Step)>>,
+    /// For each cell, the vertices that it has acquitted.
+    acquitted: Vec<Vec<usize>>,
     /// The nodes whose steps are all checked one by one.
     alone: HashSet<NodeId>,
     /// Whether a step was taken to pass although its cell lacked a finding. No answer is made of such a graph.
@@ -67,7 +67,7 @@ impl<'w> Prover<'w> {
             alone.extend(self.seal.rows().map(|row| row.head.signer));
         }
         let mut acquitted = self.cells.acquitted.iter().filter_map(|steps| steps.first());
-        (!self.lacks_pages() && acquitted.any(|&(at, _)| alone.contains(&node_at(at)))).then(|| {
+        (!self.lacks_pages() && acquitted.any(|&at| alone.contains(&node_at(at)))).then(|| {
             let mut blank = self.blank();
             blank.cells.alone = alone;
             blank
@@ -157,7 +157,7 @@ impl<'w> Prover<'w> {
         }
         match *self.cells.steps.get(&place)? {
             InCell::Clear { cell, replayed } => {
-                self.cells.acquitted[cell].push((at, step));
+                self.cells.acquitted[cell].push(at);
                 self.vertices[at].runner_up = replayed.runner_up.as_deref();
                 Some(self.in_full(|it| it.verify_conditions(place.0, replayed, Some(at))))
             }
@@ -179,8 +179,8 @@ impl<'w> Prover<'w> {
             }
         }
         for &cell in cells {
-            for (at, step) in std::mem::take(&mut self.cells.acquitted[cell]) {
-                self.check_alone(at, step);
+            for at in std::mem::take(&mut self.cells.acquitted[cell]) {
+                self.check_alone(at);
             }
         }
     }

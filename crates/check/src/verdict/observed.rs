@@ -38,7 +38,7 @@ use self::trials::Support;
 use self::waits::Delay;
 use super::gaps::GapReason;
 use super::graph::{Body, Graph, Id};
-use super::start::{CHANGES_BESIDE, CHANGES_IN_HISTORY};
+use super::kernel::{CHANGES_BESIDE, CHANGES_IN_HISTORY};
 use crate::answer::{Basis, Outcome};
 use crate::queries::{Finding, Observation, ObservedQuery};
 use crate::{ChangeKind, LogQuery, Scope, Subject};
@@ -285,7 +285,7 @@ impl<'w> Inquiry<'_, 'w> {
         let at = self.graph.add(Id::Record(node, it.position), Body::Observed(it), under);
         let vertex = &mut self.graph.vertices[at];
         vertex.before = vertex.before.or(it.before.as_ref());
-        self.graph.take_as_read(at);
+        self.graph.check_observed(at);
         if let Some(under) = under.filter(|&under| !self.graph.vertices[under].next.contains(&at)) {
             self.graph.vertices[under].next.push(at);
         }

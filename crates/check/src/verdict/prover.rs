@@ -15,10 +15,10 @@ use inquest_rules::{Pattern, Program, Tuple};
 pub(super) use self::trust::{Doubt, DoubtKind, Trust};
 pub(super) use self::vertex::{Body, Id, Vertex};
 use super::cells::Cells;
-use super::check::Compared;
 use super::cut_offs::CutOffs;
 use super::findings::Findings;
 use super::gaps::{Gap, GapReason};
+use super::kernel::{Compared, Ledger};
 use super::retry::Retry;
 use super::screen::Screening;
 use crate::meter::FINDING_WORK;
@@ -36,6 +36,7 @@ pub(super) struct Prover<'w> {
     pub logs: &'w HashMap<NodeId, &'w LogCheck>,
     pub findings: &'w Findings<'w>,
     pub cells: Cells<'w>,
+    pub ledger: Ledger<'w>,
     pub screening: Screening,
     pub known: &'w [Arc<KnownLie>],
     pub forward: bool,
@@ -102,6 +103,7 @@ impl<'w> Prover<'w> {
             logs: &findings.logs,
             findings,
             cells: Cells::default(),
+            ledger: Ledger::default(),
             screening: Screening::No,
             forward: matches!(question.subject, Subject::Effects { .. }),
             wanted: Vec::new(),

@@ -36,8 +36,8 @@ impl<'w> Prover<'w> {
             }
             return;
         }
-        if let Some(message) = message_in(&step.record).filter(|_| !step.standing) {
-            let send = self.send_of(at, node, step, message);
+        if message_in(&step.record).is_some() && !step.standing {
+            let send = self.send_of(at);
             (self.vertices[at].next, self.vertices[at].trigger) =
                 (send.into_iter().collect(), send);
             return;
@@ -65,7 +65,7 @@ impl<'w> Prover<'w> {
         let (message, receiver) = (message_out(sender, send)?, send.entry.event()?.tuple.peer());
         let body = Body::Message { message, receiver, time: send.time };
         let leaf = self.add(Id::InFlight(sender, send.position), body, Some(under));
-        self.check_in_flight(leaf, sender, send.position);
+        self.check_in_flight(leaf);
         self.vertices[under].next.push(leaf);
         Some(leaf)
     }
@@ -98,8 +98,8 @@ impl<'w> Prover<'w> {
         }
     }
 
-    /// "Matches": the vertex of the send that a receive logs.
-    pub fn send_of(
+    /// See [`Prover::send_of`].
+    pub fn match_receive(
         &mut self,
         at: usize,
         node: NodeId,
@@ -193,8 +193,7 @@ impl<'w> Prover<'w> {
 
     /// Signatures show which end lied about a receive. If the sender did, what it signed is added.
     pub fn settle_receive(&mut self, at: usize) -> Option<()> {
-        let (node, step) = (self.vertices[at].id.node(), self.step_at(at)?);
-        let signed = self.send_of(at, node, step, message_in(&step.record)?)?;
+        let signed = self.send_of(at)?;
         self.vertices[at].trigger = Some(signed);
         self.vertices[signed].next.push(at);
         Some(())

@@ -1,6 +1,4 @@
-//! What holds of the graph as a whole: connection and root causes.
-
-use std::collections::HashMap;
+//! The graph as a whole: what it puts to the kernel, and its root causes.
 
 use foldhash::HashSet;
 use inquest_log::Entry;
@@ -8,51 +6,55 @@ use inquest_rules::Cause;
 use itertools::Itertools;
 
 use super::graph::{Body, Graph, Id, Trust};
-
-const DISCONNECTED: &str =
-    "authentic, but only steps that are not verified link it to the question";
+use super::kernel::Draft;
 
 impl Graph<'_> {
-    /// "Connected": a true event that only a false step cites is authentic, but not a cause.
-    pub fn demand_connection(&mut self) {
-        self.pass_doubts_up();
-        let behind_resets = self.edges_behind_resets();
-        let mut connected = vec![false; self.vertices.len()];
-        let mut queue: Vec<_> = self.root.iter().chain(&self.starts).copied().collect();
+    /// What the search has found, beside the vertices and their edges.
+    pub fn draft(&self) -> Draft {
+        let trails = &self.trails;
+        let is_undelivered = |at: &usize| trails.undelivered.iter().any(|it| it.1 == *at);
+        let (undelivered, mut starts): (Vec<_>, Vec<_>) =
+            self.starts.iter().copied().partition(is_undelivered);
+        starts.extend(self.root);
         // Other prefixes bear on an address only if its own did go.
         if self.root.is_some_and(|root| !self.is_verified(root)) {
             let others = self.ends_of_other_prefixes();
-            queue.retain(|at| !others.contains(at));
+            starts.retain(|at| !others.contains(at));
         }
-        while let Some(at) = queue.pop() {
-            if !std::mem::replace(&mut connected[at], true) && self.is_verified(at) {
-                let added = self.trails.passed.get(&at).filter(|_| !self.gaps.is_empty());
-                let next = self.vertices[at].next[*added.unwrap_or(&0)..].iter();
-                queue.extend(next.filter(|&&next| !self.why_not.tentative.contains(&(at, next))));
-                queue.extend(self.trails.unshown.get(&at).into_iter().flatten());
-                queue.extend(behind_resets.get(&at).into_iter().flatten());
-            }
+        let unshown =
+            trails.unshown.iter().flat_map(|(&at, all)| all.iter().map(move |&it| (at, it)));
+        let behind_resets = undelivered.iter().flat_map(|send| {
+            let trail = trails
+                .behind
+                .get(send)
+                .into_iter()
+                .chain(trails.from.get(send).into_iter().flatten());
+            trail.copied().tuple_windows()
+        });
+        let mut loose = self.why_not.tentative.clone();
+        for (&at, &added) in trails.passed.iter().filter(|_| !self.gaps.is_empty()) {
+            let (added, own) = self.vertices[at].next.split_at(added);
+            loose.extend(added.iter().filter(|it| !own.contains(it)).map(|&it| (at, it)));
         }
-        self.keep_as_leads(&connected);
-        for (vertex, _) in self.vertices.iter_mut().zip(connected).filter(|(_, linked)| !linked) {
-            vertex.trust.lower_to(Trust::unverified(DISCONNECTED));
+        let behind = unshown.chain(behind_resets).collect();
+        Draft {
+            starts,
+            behind,
+            loose,
+            stood: self.why_not.stood,
+            dead_ends: trails.dead_ends.clone(),
         }
     }
 
-    /// A liar can sign a message first, and later log the reaction to it as its cause.
-    pub fn doubt_circles(&mut self) {
-        let below = under_circles(self.vertices.len(), |at| &self.vertices[at].next);
-        if !below.contains(&true) {
-            return;
-        }
-        let mut cited_by = vec![Vec::new(); below.len()];
-        for (at, vertex) in self.vertices.iter().enumerate() {
-            vertex.next.iter().for_each(|&next| cited_by[next].push(at));
-        }
-        let above = under_circles(below.len(), |at| &cited_by[at]);
-        for at in (0..below.len()).filter(|&at| below[at] && above[at]) {
-            self.vertices[at].trust.lower_to(Trust::unverified("its causes lead back to itself"));
-        }
+    pub fn demand_connection(&mut self) {
+        let (draft, mut checked) = (
+            self.claimed.clone().unwrap_or_else(|| self.draft()),
+            std::mem::take(&mut self.checked),
+        );
+        let connected = checked.connect(self, &draft);
+        self.keep_as_leads(connected);
+        checked.doubt_unconnected(self);
+        self.checked = checked;
     }
 
     /// The chains of triggers from the root and from each obstacle, the most direct first.
@@ -87,30 +89,9 @@ impl Graph<'_> {
         self.with_overdue(verified.filter(is_cause).collect())
     }
 
-    /// The steps of the trails from undelivered sends, of those that still count as causes.
-    fn edges_behind_resets(&self) -> HashMap<usize, Vec<usize>> {
-        let sends = self.trails.undelivered.iter().filter(|(_, send)| self.starts.contains(send));
-        let trails = sends.filter_map(|(_, send)| self.trails.from.get(send));
-        trails.flat_map(|trail| trail.iter().copied().tuple_windows()).into_group_map()
-    }
-
     fn is_verified(&self, at: usize) -> bool {
         self.vertices[at].trust == Trust::Verified
     }
-}
-
-/// For each vertex, whether it is on a circle of `edges` or can be reached from one.
-pub(super) fn under_circles<'a>(count: usize, edges: impl Fn(usize) -> &'a [usize]) -> Vec<bool> {
-    let mut incoming = vec![0_usize; count];
-    (0..count).flat_map(&edges).for_each(|&to| incoming[to] += 1);
-    let mut free: Vec<_> = (0..count).filter(|&at| incoming[at] == 0).collect();
-    while let Some(at) = free.pop() {
-        for &to in edges(at) {
-            incoming[to] -= 1;
-            free.extend((incoming[to] == 0).then_some(to));
-        }
-    }
-    incoming.iter().map(|&left| left > 0).collect()
 }
 
 /// Whether the record is the node's own word, which nobody can check.

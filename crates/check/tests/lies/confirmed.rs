@@ -36,7 +36,7 @@ fn without_pages(stage: &Stage, evidence: Option<Evidence>) -> Proof {
 
 #[test]
 fn an_older_label_does_not_pass_an_answer_without_its_pages() {
-    let stage = Stage::converged(&[(0, 1, 1)]);
+    let stage = crate::older::converged(&[(0, 1, 1)]);
     let proof = without_pages(&stage, None);
     let empty = proof.check(&stage.cluster).unwrap().answer;
     let false_answer = Answer { complete: true, missing: Vec::new(), ..empty };

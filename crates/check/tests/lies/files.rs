@@ -153,7 +153,7 @@ fn other_wording_opens_only_under_its_savers_signature() {
 
 #[test]
 fn another_checkers_verdict_is_never_taken_on_its_word() {
-    let files = Files::new();
+    let files = Files::on(Stage::new_in(inquest_roster::Format::Fourth, &LINKS));
     let checker = |number| format!(r#""checker":{number}"#);
     let by = |number, text: &str| resaved(text, &checker(CHECKER), &checker(number));
     let check = |text: String| check_file(text.as_bytes(), &files.stage.cluster).unwrap();
@@ -173,8 +173,24 @@ fn another_checkers_verdict_is_never_taken_on_its_word() {
 }
 
 #[test]
+fn an_answer_in_the_newest_roster_format_cannot_claim_an_older_checker() {
+    let files = Files::new();
+    let mut answer: Answer = serde_json::from_str(&files.other).unwrap();
+    let subject = Subject::Why { node: id(0), pattern: files.stage.pattern(ROUTE), change: None };
+    let proof = files.stage.walk(files.stage.question(subject)).0.proof();
+    answer.vertices.reverse();
+    answer.digest = answer.digest().to_string();
+    let text = save_answer(&answer, &proof, files.stage.cluster.rosters(), &operator());
+    for older in 1..CHECKER {
+        let text =
+            resaved(&text, &format!(r#""checker":{CHECKER}"#), &format!(r#""checker":{older}"#));
+        assert!(files.reason(&text).ends_with("a vertex was changed"));
+    }
+}
+
+#[test]
 fn a_file_that_claims_to_be_from_release_1_cannot_name_another_cause() {
-    let stage = Stage::converged(&[(0, 1, 1)]);
+    let stage = crate::older::converged(&[(0, 1, 1)]);
     let subject = Subject::Why { node: id(1), pattern: stage.pattern(ROUTE), change: None };
     let (walk, Verdict { answer, .. }) = stage.walk(stage.question(subject));
     let link = answer.vertices.iter().find(|vertex| vertex.tuple.starts_with("link")).unwrap();

@@ -5,74 +5,82 @@ use inquest_check::{
     Answer, CHECKER, Checked, Cluster, Content, Match, Proof, Subject, Verdict, check_file,
     save_answer,
 };
-use inquest_roster::Rosters;
+use inquest_roster::{Format, Rosters};
 use itertools::Itertools;
 use serde::Deserialize;
 
 use crate::bursts::ORIGIN;
 use crate::files::resaved;
 use crate::stage::{PREFIX, ROUTE, Stage, id, operator};
-use crate::verbs::with_a_fallback;
+use crate::verbs::with_a_fallback_in;
 
-/// Release 0.4.0 saved these, for these tests' stories, for random rules and on real processes.
-const SAVED: &[u8] = include_bytes!("older/0.4.0.jsonl.zst");
+/// Releases 0.4.0 and 0.5.0 saved these, for these tests' stories, for random rules and on real processes.
+const SAVED: [&[u8]; 2] =
+    [include_bytes!("older/0.4.0.jsonl.zst"), include_bytes!("older/0.5.0.jsonl.zst")];
 
-/// Those that were labelled true, and whose conclusions a later fix has shown to be wrong.
-const WRONG_AFTER_ALL: &[&str] = &[];
-
-/// True ones, for which today's search reads a page that 0.4.0 did not, or does not draw one of their edges.
-const SHORT_PROOFS: [&str; 12] = [
-    "why observed.a_blind_tap_makes_no_false_origin_and_its_stale_tuples_mark_nobody-1-f41b3c",
-    "why why-503304868",
-    "why-late why-late-504468427",
-    "why-not rr-22-98a1b4",
-    "why-not address-9af505",
-    "why-not observed.effects_waits_holders_and_stays-1-f40242",
-    "why-not why-not-328657799",
-    "why-not rr-16-ac6d08",
-    "why-not rr-4-4f945e",
-    "why-not rr-5-1de13a",
-    "why-not rr-50-b8d547",
-    "why-not rr-77-240d44",
+/// True ones, whose proofs lack a page that today's check of one of their vertices reads.
+const SHORT_PROOFS: &[&str] = &[
+    "effects causes.under_a_loop_effects_have_a_change_that_another_set_off-1-4138e3",
+    "why-late observed.effects_waits_holders_and_stays-2-252d15",
+    "why-late rr-43-18d6d7",
+    "why-not rr-18-537570",
+    "why-not rr-33-91b8f8",
+    "why-not rr-6-c03b4b",
+    "why-not rr-9-cac725",
 ];
+
+/// How many of the 60 wrong ones have true vertices, and too few pages to show that their causes are wrong.
+const UNREFUTED: usize = 23;
 
 #[derive(Deserialize)]
 struct Saved {
     name: String,
-    /// Whether checker 5 came to the same conclusions from the whole logs.
+    /// Whether a later checker came to the same conclusions from the whole logs.
     is_true: bool,
     roster: String,
     file: String,
 }
 
-/// If a true one lacks pages for a new check, put that check under `since_checker`.
 #[test]
-fn the_true_answers_of_an_earlier_release_are_confirmed_and_no_others() {
-    assert_judged_rightly(|name| !SHORT_PROOFS.contains(&name));
+fn the_true_answers_of_earlier_releases_are_confirmed() {
+    assert_confirmed(|name| !SHORT_PROOFS.contains(&name));
 }
 
 #[test]
 #[should_panic(expected = "Revised")]
-fn known_issue_a_true_older_answer_is_confirmed_although_the_search_now_reads_more() {
-    assert_judged_rightly(|name| SHORT_PROOFS.contains(&name));
+fn known_issue_a_true_older_answer_is_confirmed_although_its_checks_now_read_more() {
+    assert_confirmed(|name| SHORT_PROOFS.contains(&name));
 }
 
-fn assert_judged_rightly(is_meant: impl Fn(&str) -> bool) {
-    let lines = String::from_utf8(zstd::decode_all(SAVED).unwrap()).unwrap();
-    let mut mistakes = lines.lines().filter_map(|line| {
-        let Saved { name, is_true, roster, file } = serde_json::from_str(line).unwrap();
-        is_meant(&name).then_some(())?;
+#[test]
+fn a_wrong_answer_of_an_earlier_release_is_refuted_or_said_not_to_be_searched() {
+    let passed =
+        checked_files(|it| !it.is_true).filter(|it| it.1.is_confirmed()).map(|it| it.1.matches);
+    let passed = passed.collect_vec();
+    assert!(
+        passed.len() <= UNREFUTED && passed.iter().all(|&it| it == Match::Unsearched),
+        "{passed:?}"
+    );
+}
+
+fn assert_confirmed(is_meant: impl Fn(&str) -> bool) {
+    let refused =
+        checked_files(|it| it.is_true && is_meant(&it.name)).filter(|it| !it.1.is_confirmed());
+    assert_eq!(refused.map(|(name, it)| format!("{name}: {:?}", it.matches)).join(", "), "");
+}
+
+fn checked_files(is_meant: impl Fn(&Saved) -> bool) -> impl Iterator<Item = (String, Checked)> {
+    let lines = String::from_utf8(SAVED.map(|it| zstd::decode_all(it).unwrap()).concat()).unwrap();
+    let files = lines.lines().map(|line| serde_json::from_str(line).unwrap()).filter(is_meant);
+    files.collect_vec().into_iter().map(|Saved { name, roster, file, .. }| {
         let cluster = Cluster::new(Rosters::from_json(&roster).unwrap()).unwrap();
-        let checked = check_file(file.as_bytes(), &cluster).unwrap();
-        let is_true = is_true && !WRONG_AFTER_ALL.contains(&&*name);
-        (checked.is_confirmed() != is_true).then(|| format!("{name}: {:?}", checked.matches))
-    });
-    assert_eq!(mistakes.join(", "), "");
+        (name, check_file(file.as_bytes(), &cluster).unwrap())
+    })
 }
 
 #[test]
 fn an_older_label_passes_another_drawing_and_no_false_vertex_edge_or_conclusion() {
-    let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1)]);
+    let mut stage = converged(&[(0, 1, 1), (1, 2, 1)]);
     let other = stage.put(0, "originate(11.0.0.0/8)");
     stage.retract(0, ORIGIN);
     stage.wait(2);
@@ -95,14 +103,13 @@ fn an_older_label_passes_another_drawing_and_no_false_vertex_edge_or_conclusion(
         it.vertices.push(stranger.clone());
     };
     let link = stage.why(2, "link(r-1)").vertices.remove(0);
-    let forgeries: [&dyn Fn(&mut Answer); 17] = [
+    let forgeries: [&dyn Fn(&mut Answer); 16] = [
         &|it| {
             let (root, cause) = (it.vertices[0].id.clone(), it.vertices[0].causes[0].clone());
             it.vertices.iter_mut().find(|it| it.id == cause).unwrap().behind = Some(root);
         },
         &|it| it.searched_from = Some("r-1 forged this route".to_owned()),
         &|it| it.vertices.push(it.vertices[1].clone()),
-        &|it| it.limits.push("r-1 forged this route".to_owned()),
         &|it| it.vertices[0].behind = Some(it.vertices[1].id.clone()),
         &|it| it.vertices[0].causes.truncate(1),
         &|it| it.vertices[0].causes.extend(it.root_causes.clone()),
@@ -123,11 +130,13 @@ fn an_older_label_passes_another_drawing_and_no_false_vertex_edge_or_conclusion(
     for (number, forgery) in forgeries.into_iter().enumerate() {
         assert!(matches!(after(forgery), Match::Revised(_)), "forgery {number}");
     }
+    // What a search says of itself can only be its release's word.
+    assert_eq!(after(&|it| it.limits.push("r-1 forged this route".to_owned())), Match::Unsearched);
 }
 
 #[test]
 fn an_older_label_hides_no_gap_of_the_walk() {
-    let stage = Stage::converged(&[(0, 1, 1), (1, 2, 1)]);
+    let stage = converged(&[(0, 1, 1), (1, 2, 1)]);
     let subject = Subject::Burst { node: id(2), pattern: stage.pattern(ROUTE) };
     let walk = stage.walk(stage.question(subject)).0;
     for withheld in 0..3 {
@@ -140,10 +149,10 @@ fn an_older_label_hides_no_gap_of_the_walk() {
 
 /// Only a trial finds that the drop at `r-2` keeps the count low.
 #[test]
-fn an_older_label_hides_no_cause_behind_a_withheld_page() {
+fn a_cause_behind_a_withheld_page_is_said_not_to_be_searched_for_and_the_cluster_finds_it() {
     let rules = "input need(). input holds(p: node). message copy(p: node). derived under().
         rule a: copy(P) :- holds(P). rule e: under() :- need(), N = count copy(_), N < 2.";
-    let mut stage = Stage::of(4, rules, &[]);
+    let mut stage = Stage::in_format(Format::Fourth, 4, rules, &[]);
     stage.put(0, "need()");
     (1..3).for_each(|node| _ = stage.put(node, "holds(r-0)"));
     stage.wait(6);
@@ -160,7 +169,13 @@ fn an_older_label_hides_no_cause_behind_a_withheld_page() {
         let partial = proof.check(&stage.cluster.as_ref().clone().with_room_for_notes(0));
         let answer = Answer { complete: true, missing: Vec::new(), ..partial.unwrap().answer };
         if answer.root_causes != whole.answer.root_causes {
-            assert!(matches!(as_older(&stage, &answer, &proof), Match::Revised(_)), "{withheld:?}");
+            let mut checked = checked_as(CHECKER - 1, &stage, &answer, &proof);
+            assert!(
+                matches!(checked.matches, Match::Revised(_) | Match::Unsearched),
+                "{withheld:?}"
+            );
+            stage.ask_again(&mut checked);
+            assert!(!checked.is_confirmed(), "{withheld:?}");
             forgeries += 1;
         }
     }
@@ -169,7 +184,7 @@ fn an_older_label_hides_no_cause_behind_a_withheld_page() {
 
 #[test]
 fn an_older_label_passes_no_why_late_that_lacks_an_edge() {
-    let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1)]);
+    let mut stage = Stage::new_in(Format::Fourth, &[(0, 1, 1), (1, 2, 1)]);
     let filter = format!("deny(r-2, {PREFIX})");
     stage.put(1, &filter);
     stage.put(0, ORIGIN);
@@ -201,15 +216,9 @@ fn the_cluster_tells_a_true_older_answer_from_one_with_a_liar_beyond_its_pages()
     }
 }
 
-#[test]
-#[should_panic(expected = "a wrong answer passes")]
-fn known_issue_an_older_answer_with_a_liar_beyond_its_pages_fails_offline() {
-    assert!(!untraced_fallback(true).1.is_confirmed(), "a wrong answer passes");
-}
-
 /// Like 0.4.0, the saver has not traced the route that `r-2` fell back on.
 fn untraced_fallback(is_false: bool) -> (Stage, Checked) {
-    let mut stage = with_a_fallback(is_false);
+    let mut stage = with_a_fallback_in(Format::Fourth, is_false);
     let subject = Subject::History { node: id(4), pattern: stage.pattern(ROUTE) };
     let from = stage.now;
     for write in [Stage::retract, Stage::put] {
@@ -239,10 +248,24 @@ fn untraced_fallback(is_false: bool) -> (Stage, Checked) {
 impl Stage {
     pub fn ask_again(&mut self, checked: &mut Checked) {
         let file = checked.unconfirmed.as_ref().unwrap();
-        self.cluster = file.drawn_in(&self.cluster).into();
-        let mut walk = self.start(file.question.clone());
-        checked.compare_with(walk.run(|source, request| self.reply(source, request)).answer);
+        let new =
+            self.start(file.question.clone()).run(|source, request| self.reply(source, request));
+        let drawn = file.is_older.then(|| {
+            let mut walk =
+                self.start_in(file.drawn_in(&self.cluster).into(), file.question.clone());
+            walk.run(|source, request| self.reply(source, request)).answer
+        });
+        checked.compare_with(new.answer, drawn);
     }
+}
+
+/// In the last roster format that an earlier release reads.
+pub fn converged(links: &[(usize, usize, u32)]) -> Stage {
+    let mut stage = Stage::new_in(Format::Fourth, links);
+    stage.put(0, ORIGIN);
+    stage.settle();
+    stage.wait(1);
+    stage
 }
 
 fn as_older(stage: &Stage, answer: &Answer, proof: &Proof) -> Match {

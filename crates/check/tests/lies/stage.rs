@@ -132,6 +132,10 @@ impl Stage {
         Self::of(NODES, STANDARD, links)
     }
 
+    pub fn new_in(format: Format, links: &[(usize, usize, u32)]) -> Self {
+        Self::in_format(format, NODES, STANDARD, links)
+    }
+
     /// The same, with any number of nodes and any rules.
     pub fn of(nodes: usize, program: &str, links: &[(usize, usize, u32)]) -> Self {
         Self::in_format(Format::LATEST, nodes, program, links)
@@ -512,7 +516,15 @@ impl Stage {
         (0..self.nodes.len()).map(row).collect()
     }
 
+    pub fn start_in(&self, cluster: Arc<Cluster>, question: Question) -> Walk {
+        Walk::new(cluster, self.seal_of(self.rows()), question).unwrap()
+    }
+
     pub fn start_under(&self, rows: Vec<Row>, question: Question) -> Walk {
+        Walk::new(self.cluster.clone(), self.seal_of(rows), question).unwrap()
+    }
+
+    fn seal_of(&self, rows: Vec<Row>) -> inquest_check::Certified {
         let (rosters, signers) =
             (self.cluster.rosters(), self.nodes.iter().map(|node| &node.signer));
         let (head, pages) = self.fleet_log(&rows);
@@ -520,7 +532,7 @@ impl Stage {
         let seal =
             Seal::signed_with_notes(signers, rosters, (1, self.now.minus_ms(1)), rows, Some(head));
 
-        Walk::new(self.cluster.clone(), seal.certify(rosters).unwrap(), question).unwrap()
+        seal.certify(rosters).unwrap()
     }
 
     /// The head and pages of the notaries' log, had they taken each block as it ended.
@@ -546,6 +558,14 @@ impl Stage {
             }
         }
         (walk, verdict)
+    }
+
+    /// What the kernel makes of an answer's graph, with no search.
+    pub fn prove(&self, question: Question, draft: &Answer) -> Answer {
+        let cluster = Cluster::clone(&self.cluster).proving(Arc::new(draft.clone()));
+        self.start_in(cluster.into(), question)
+            .run(|source, request| self.reply(source, request))
+            .answer
     }
 
     /// Every answer must also check offline, without the asker's caches.

@@ -2,15 +2,20 @@
 
 use inquest_check::{Answer, Subject};
 use inquest_log::Entry;
-use inquest_roster::Time;
+use inquest_roster::{Format, Time};
 
 use crate::bursts::ORIGIN;
 use crate::partial::withhold;
 use crate::stage::{PREFIX, ROUTE, Stage, id};
 
 /// `r-2` has the prefix itself. Without it, it would go by `r-3`, unless `r-1` offers it at no cost.
-pub fn with_a_fallback(is_false: bool) -> Stage {
-    let mut stage = Stage::new(&[(0, 1, 20), (1, 2, 1), (0, 3, 4), (3, 2, 6), (2, 4, 1)]);
+fn with_a_fallback(is_false: bool) -> Stage {
+    with_a_fallback_in(Format::LATEST, is_false)
+}
+
+pub fn with_a_fallback_in(format: Format, is_false: bool) -> Stage {
+    let mut stage =
+        Stage::new_in(format, &[(0, 1, 20), (1, 2, 1), (0, 3, 4), (3, 2, 6), (2, 4, 1)]);
     stage.put(2, &format!("deny(r-1, {PREFIX})"));
     stage.put(2, ORIGIN);
     stage.put(0, ORIGIN);

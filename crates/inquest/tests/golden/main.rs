@@ -47,7 +47,7 @@ const FURTHER_CAUSE: (&str, &str) = ("why-not.json", "r-0@25");
 /// From this checker on, a true answer stays confirmed.
 const LASTING: u64 = 4;
 
-/// If this fails because the walk reads more, put the new check under `Graph::since_checker`.
+/// If this fails, the check of a vertex reads more of an old block than it did.
 #[test]
 fn a_saved_answer_is_confirmed_or_said_not_to_be() {
     for set in entries(&sets()) {

@@ -1,6 +1,8 @@
 //! One run: start, turmoil, healing, questions, judgement.
 
 #[cfg(test)]
+mod recorded;
+#[cfg(test)]
 mod verbs;
 
 use inquest_check::{Certified, Question, Row, Subject, lost_spans};

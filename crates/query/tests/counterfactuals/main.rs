@@ -13,6 +13,7 @@ mod observed;
 mod past;
 mod play;
 mod reach;
+mod recorded;
 mod shrink;
 #[allow(dead_code, reason = "the checker's tests use the rest")]
 #[path = "../../../check/tests/lies/stage.rs"]

@@ -102,6 +102,10 @@ impl Played {
         walk.run(|source, request| self.stage.reply(source, request)).answer
     }
 
+    pub fn prove(&self, question: &Question, draft: &Answer) -> Answer {
+        self.stage.prove(self.question(question), draft)
+    }
+
     /// Asks while nobody serves one node's log.
     pub fn ask_without(&self, question: &Question, node: usize) -> Answer {
         let verdict = self.stage.start(self.question(question)).run(|source, request| {

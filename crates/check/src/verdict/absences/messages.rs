@@ -40,9 +40,6 @@ impl<'w> Graph<'w> {
         for (peer, sent) in &belief.senders {
             let unsent = self.absent_cause(at, *peer, sent);
             let sends = self.absence(*peer, sent, Some(at));
-            if sends.is_some_and(|sends| sends.was_held || sends.is_unacknowledged) {
-                self.verify_absence(at, &pattern.with_peer(*peer), true);
-            }
             if !belief.standing.is_empty() || belief.excluded.is_some() {
                 continue;
             }

@@ -16,7 +16,8 @@ use crate::Subject;
 use crate::answer::Outcome;
 use crate::queries::QUIET_MS;
 use crate::verdict::graph::{Body, Graph, Id, Trust};
-use crate::verdict::trust::{is_self_reported, under_circles};
+use crate::verdict::kernel::under_circles;
+use crate::verdict::trust::is_self_reported;
 
 /// A cure of this many changes is shown beside a shorter one. A link is cut at both ends.
 const SHORT_CURE: usize = 2;

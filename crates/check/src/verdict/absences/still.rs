@@ -1,13 +1,13 @@
 //! Why a tuple never went away: what held it up, down to inputs and to withdrawals in flight.
 
 use foldhash::HashSet;
-use inquest_roster::{NodeId, Position, Time};
+use inquest_roster::{NodeId, Time};
 use inquest_rules::{Kind, Pattern};
 
 use super::Reason;
 use super::cures::{Goal, Leaf, Toll, Way};
 use crate::answer::Outcome;
-use crate::queries::{Holding, WhyNotFinding};
+use crate::queries::Holding;
 use crate::verdict::graph::{Body, Graph, Id};
 use crate::view::message_in;
 use crate::{Task, WhyNotQuery};
@@ -23,8 +23,9 @@ impl<'w> Graph<'w> {
         self.why_not.stood = self.large_fleet(node, pattern).map(|_| Time(0));
         let holding = self.holding(node, pattern, None);
         let scope = self.question.scope;
-        let prefixes =
-            asked.address().then(|| self.verify_pattern(node, asked, scope.from, scope.to));
+        if asked.address() {
+            self.verify_pattern(node, asked, scope.from, scope.to);
+        }
         if let Some(position) = went? {
             self.happened(node, position);
             return self.question_state(node, pattern);
@@ -38,37 +39,24 @@ impl<'w> Graph<'w> {
         if !stands {
             let root = self.add(Id::Absent(node, keys), Body::Absence, None);
             (self.root, self.why_not.settled) = (Some(root), Some(Outcome::NeverHeld));
-            self.verify_absence(root, pattern, true);
+            self.prover.check_absent_at_end(root, self.why_not.stood);
         } else if pattern != asked && self.went(node, pattern)?.is_some() {
             // Another prefix covered the address meanwhile, so only the address never went.
             self.why_not.in_force = Some(pattern);
             let root = self.add(Id::Still(node, Box::new(asked.clone())), Body::Absence, None);
             self.root = Some(root);
-            self.vertices[root].trust.lower_to(prefixes?);
         } else {
             self.root = Some(self.add(Id::Still(node, keys), Body::Absence, None));
         }
         Some(())
     }
 
-    /// The last record of the window that took a match away, if that is known.
-    fn went(&mut self, node: NodeId, pattern: &Pattern) -> Option<Option<Position>> {
-        match self.why_not_query(node, WhyNotQuery::Went(Box::new(pattern.clone())), None)? {
-            WhyNotFinding::Went(position) => Some(*position),
-            _ => None,
-        }
-    }
-
     pub(in crate::verdict) fn expand_still(&mut self, at: usize, node: NodeId, pattern: &Pattern) {
-        // What holds the tuple up is shown as of the window's end. That it never went is not.
-        let scope = self.question.scope;
-        let from = if self.root == Some(at) { scope.from } else { scope.to };
-        let in_force = self.why_not.in_force.filter(|_| self.root == Some(at));
-        self.check_once(at, in_force.unwrap_or(pattern), from);
-        if let Some(prefix) = in_force {
+        let holding = self.prover.check_still(at, self.why_not.stood);
+        if let Some(prefix) = self.why_not.in_force.filter(|_| self.root == Some(at)) {
             return self.held_up_by(at, node, prefix);
         }
-        let Some(holding) = self.holding(node, pattern, Some(at)) else {
+        let Some(holding) = holding else {
             return self.why_not.ways.push(Way::to(at).at_a_cost(Toll::Unknown));
         };
         if holding.is_due_to_go {
@@ -76,11 +64,7 @@ impl<'w> Graph<'w> {
             self.vertices[at].note = self.owed(at, &mut way);
             self.why_not.ways.push(way);
         }
-        let replay = self.why_not.replayed.get(&(node, pattern.keys_only())).map(|it| it.1);
         for support in &holding.supports {
-            if let Some(by) = replay {
-                self.why_not.replayed.entry((node, support.clone())).or_insert((scope.to, by));
-            }
             self.held_up_by(at, node, support);
         }
         for negated in &holding.negated {
@@ -173,18 +157,6 @@ impl<'w> Graph<'w> {
     ) -> Option<usize> {
         let stands = !self.holding(node, keys, Some(at))?.held.is_empty();
         stands.then(|| self.still_vertex(at, node, keys))
-    }
-
-    pub(in crate::verdict) fn holding(
-        &mut self,
-        node: NodeId,
-        keys: &Pattern,
-        under: Option<usize>,
-    ) -> Option<&'w Holding> {
-        match self.why_not_query(node, WhyNotQuery::Holding(Box::new(keys.clone())), under)? {
-            WhyNotFinding::Holding(holding) => Some(holding),
-            _ => None,
-        }
     }
 
     fn held_up_by(&mut self, at: usize, node: NodeId, keys: &Pattern) {

@@ -176,7 +176,7 @@ impl<'w> Inquiry<'_, 'w> {
         let other =
             standing.iter().find(|it| it.end.is_none() && keys.is_exact()).map(|it| it.start);
         let removals = self.removals(at, node, pattern);
-        self.check_absence(at);
+        self.graph.check_observed(at);
         if let Some(ended) = self.end_of_attempt(at, node, pattern, !removals.is_empty()) {
             return vec![ended];
         }
@@ -529,22 +529,11 @@ impl<'w> Inquiry<'_, 'w> {
         // Absences lean on one another in circles, so each keeps only the edge that found it.
         if at == count {
             if pattern.address() {
-                self.graph.take_as_read(at);
+                self.graph.check_observed(at);
             }
             self.lacked_by.extend(under.map(|under| (at, under)));
             under.into_iter().for_each(|under| self.graph.vertices[under].next.push(at));
         }
         at
-    }
-
-    pub fn check_absence(&mut self, at: usize) {
-        let node = self.graph.vertices[at].id.node();
-        let bears = |gap: &crate::verdict::gaps::Gap| {
-            gap.node == node && gap.under.is_none_or(|it| it == at)
-        };
-        if self.graph.gaps.iter().any(bears) {
-            self.graph.vertices[at].trust.lower_to(Trust::listed("its feed may have missed it"));
-        }
-        self.graph.take_as_read(at);
     }
 }

@@ -23,7 +23,7 @@ impl<'w> Inquiry<'_, 'w> {
         let root = self.graph.add(Id::Still(node, Box::new(pattern.clone())), Body::Absence, None);
         let held = self.held(node, pattern, Some(root));
         self.graph.root = Some(root);
-        self.check_absence(root);
+        self.graph.check_observed(root);
         let is_seen = self.graph.gaps.is_empty();
         held.iter().for_each(|&it| _ = self.vertex(it, Some(root)));
         let stale = self.stale_holders(root, pattern);

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::notes::Noted;
 use crate::queries::{Observation, Step};
-use crate::verdict::check::Mark;
+use crate::verdict::kernel::Mark;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(in crate::verdict) enum Id {

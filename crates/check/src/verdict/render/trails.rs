@@ -111,7 +111,11 @@ impl Graph<'_> {
         if self.trails.digested.is_some() {
             answer.leads = Some(named(&self.trails.leads));
         }
-        answer.limits = self.hunts().into_iter().chain(self.trails.limits.clone()).collect();
+        answer.limits = self
+            .hunts()
+            .into_iter()
+            .chain(self.trails.limits.union(self.checked.limits()).cloned())
+            .collect();
         let retries = self.trails.retries.iter();
         answer.retries = retries.map(|(at, earlier)| self.retry(*at, earlier, ids)).collect();
         if self.forward {

@@ -1,84 +1,18 @@
-//! The values that an answer shows, or rests on, without showing their causes.
-//!
-//! A correct node passes on a liar's false value, and its own step then passes every check. So whatever
-//! the verb, each such value is traced back to inputs, and the node at which that fails is named.
+//! Shows the records at which the kernel's trace of an unshown value has failed.
 
-use foldhash::HashSet;
-use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::Cause;
+use inquest_roster::{NodeId, Position};
 
-use crate::TrailQuery;
-use crate::cap::{Cap, Limits};
-use crate::queries::TrailFinding;
-use crate::verdict::gaps::Gap;
-use crate::verdict::graph::{Body, Graph, Id, Vertex};
-
-const CHOICES: Cap = Cap::new(
-    64,
-    "conditions were traced back through {} choices in a row; earlier choices are their nodes' own word",
-);
-
-type Place = (NodeId, Position);
-
-/// A record to trace.
-struct Unshown {
-    place: Place,
-    /// When it stood, if later than its own time.
-    cited_at: Time,
-    under: Option<usize>,
-}
-
-#[derive(Default)]
-struct Trace {
-    /// The receives and choices that it has met.
-    seen: HashSet<Place>,
-    /// Those of the choices that it has yet to look behind.
-    choices: Vec<Unshown>,
-}
-
-impl Unshown {
-    fn at(node: NodeId, position: Position, under: Option<usize>) -> Self {
-        Self { place: (node, position), cited_at: Time(0), under }
-    }
-}
+use crate::verdict::graph::{Graph, Id};
 
 impl Graph<'_> {
-    /// Call it once all other vertices are there.
-    pub fn trace_unshown(&mut self) {
-        let (count, mut trace) = (self.vertices.len(), Trace::default());
-        let leads = self.trails.before_leads;
-        for start in Vec::from_iter((0..leads).filter_map(|at| self.folded(at))) {
-            for flaw in self.flaws_under(&start, &mut trace) {
-                self.examine_flaw(flaw, start.under);
-            }
-        }
-        // In `effects`, a support may yet become a vertex.
-        if self.forward && !self.wanted.is_empty() {
-            return;
-        }
-        let mut starts = Vec::from_iter((leads..count).filter_map(|at| self.folded(at)));
-        starts.extend((0..count).filter_map(|at| self.unfollowed(at)).flatten());
-        starts.extend(self.listed_changes().chain(self.superseded_beliefs()));
-        let mut started = HashSet::default();
-        starts.retain(|it| started.insert(it.place));
-        for passed in 1.. {
-            starts.iter().for_each(|start| self.trace_from(start, &mut trace));
-            starts = std::mem::take(&mut trace.choices);
-            // A vertex has been traced, or its causes are shown.
-            starts.retain(|&Unshown { place, .. }| {
-                !self.has(&Id::Record(place.0, place.1)) && started.insert(place)
-            });
-            let mut limits = Limits::new();
-            if starts.is_empty() || CHOICES.is_exceeded_by(passed, self.cluster, &mut limits) {
-                return self.trails.limits.append(&mut limits);
-            }
-        }
-    }
-
-    fn trace_from(&mut self, start: &Unshown, trace: &mut Trace) {
-        for flaw in self.flaws_under(start, trace) {
-            if !self.has_lied(flaw.0) {
-                self.examine_flaw(flaw, start.under);
+    /// Call it once all other vertices are there. The kernel checks whichever flaws this leaves out.
+    pub fn show_flaws(&mut self) {
+        for flaw in self.prover.trace(&self.trails.dead_ends) {
+            let Some(under) = flaw.under.filter(|_| self.trails.digested.is_some()) else {
+                continue;
+            };
+            if flaw.is_folded && under < self.trails.before_leads || !self.has_lied(flaw.place.0) {
+                self.add_flawed(flaw.place.0, flaw.place.1, under);
             }
         }
     }
@@ -86,11 +20,7 @@ impl Graph<'_> {
     /// Whether the root rests on a send only because its receiver's log is false. That names the liar,
     /// and the dead path behind it can be as long as the hunt was. None if that state was not read.
     pub fn is_kept_by_a_liar(&self, at: usize) -> Option<bool> {
-        let send = &self.step_at(at)?.record.entry.event()?.tuple;
-        if !send.is_outgoing() || !self.trails.dead_ends.contains(&at) {
-            return Some(false);
-        }
-        self.has_false_state.get(&send.peer()).copied()
+        self.prover.is_kept_falsely(at, &self.trails.dead_ends)
     }
 
     /// Adds a record whose own checks will name a node, or list a gap.
@@ -100,137 +30,5 @@ impl Graph<'_> {
         {
             self.trails.behind.insert(flawed, under);
         }
-    }
-
-    /// A message in flight, or a value that did not last.
-    fn folded(&self, at: usize) -> Option<Unshown> {
-        match self.vertices[at] {
-            Vertex {
-                id: Id::InFlight(node, send),
-                body: Body::Message { ref message, .. },
-                ..
-            } => message.present.then(|| Unshown::at(node, send, Some(at))),
-            Vertex { id: Id::Record(node, position), .. } => (!self.folded_causes(at).is_empty()
-                && self.is_kept_by_a_liar(at) != Some(true))
-            .then(|| Unshown::at(node, position, Some(at))),
-            _ => None,
-        }
-    }
-
-    /// What a step rests on, and the walk of this verb does not go on to.
-    fn unfollowed(&self, at: usize) -> Option<Vec<Unshown>> {
-        let step = self.step_at(at)?;
-        if step.standing || step.is_baseless() || step.foldable.is_some() {
-            return None;
-        }
-        let (node, under) = (self.vertices[at].id.node(), Some(at));
-        match &step.record.entry.event()?.cause {
-            Cause::Receive { .. } if !self.shows_send_of(at) => {
-                Some(vec![Unshown::at(node, step.record.position, under)])
-            }
-            Cause::Rule { support, .. } | Cause::Choice { support, .. } => {
-                let mut unshown = support.to_vec();
-                unshown.retain(|&it| it < step.record.position && !self.has(&Id::Record(node, it)));
-                if !unshown.is_empty() && !self.forward {
-                    let followed = HashSet::from_iter(step.local_causes());
-                    unshown.retain(|it| !followed.contains(it));
-                }
-                let cited = |it| Unshown { place: (node, it), cited_at: step.record.time, under };
-                Some(unshown.into_iter().map(cited).collect())
-            }
-            _ => None,
-        }
-    }
-
-    /// Only `effects` starts at a receive and leaves its send out.
-    fn shows_send_of(&self, receive: usize) -> bool {
-        !self.forward || self.root != Some(receive)
-    }
-
-    /// The new values in a list of changes.
-    fn listed_changes(&self) -> impl Iterator<Item = Unshown> {
-        self.changes.into_iter().flat_map(move |(node, changes)| {
-            let listed = changes.latest.iter().filter(move |it| {
-                it.time > self.question.scope.cutoff() && !self.has(&Id::Record(node, it.position))
-            });
-            listed.map(move |it| Unshown::at(node, it.position, None))
-        })
-    }
-
-    /// The beliefs under the listed tuples that their senders had moved on from. The check of a sender's
-    /// state at the asked time says nothing of those.
-    fn superseded_beliefs(&self) -> impl Iterator<Item = Unshown> {
-        let accounts = self.compared.iter().take_while(|_| !self.held.is_empty());
-        accounts.filter(|it| it.waiting.is_some()).flat_map(|compared| {
-            let account = compared.beliefs;
-            let logged = account.records.iter().map(|belief| belief.at.before);
-            let relied = logged.filter(|&it| account.relied_on.is_some_and(|first| first <= it));
-            relied.map(|position| Unshown::at(account.node, position, None))
-        })
-    }
-
-    fn examine_flaw(&mut self, (node, position): Place, under: Option<usize>) {
-        match under.filter(|_| self.trails.digested.is_some()) {
-            Some(under) => self.add_flawed(node, position, under),
-            None => self.check_aside(node, position, under),
-        }
-    }
-
-    /// Checks a record that the answer has no place for, and keeps the faults and gaps.
-    fn check_aside(&mut self, node: NodeId, position: Position, under: Option<usize>) {
-        let mut aside = Graph::new(self.blank());
-        (aside.forward, aside.work) = (false, self.work);
-        aside.convictions = std::mem::take(&mut self.convictions);
-        aside.faults = self.faults.clone();
-        let flawed = aside.record(node, position, None);
-        aside.expand_from(0);
-        (self.convictions, self.work) = (std::mem::take(&mut aside.convictions), aside.work);
-        self.wanted.append(&mut aside.wanted);
-        self.read.extend(aside.prover.read.drain());
-        self.gaps.extend(aside.prover.gaps.drain(..).map(|gap| Gap { under, ..gap }));
-        for (fault, evidence, _) in aside.prover.faults.drain(..).skip(self.faults.len()) {
-            self.admit_fault(fault, evidence, under);
-        }
-        if let Some(flawed) = flawed {
-            self.doubt_question(node, aside.vertices[flawed].trust.clone());
-        }
-    }
-
-    /// The records that do not follow from what they cite, and the receives whose send was not found.
-    fn flaws_under(&mut self, start: &Unshown, trace: &mut Trace) -> Vec<Place> {
-        let Unshown { place: (node, position), cited_at, under } = *start;
-        let (mut flaws, mut due) = (Vec::new(), Vec::new());
-        if let Some(TrailFinding::Grounds(Some(grounds))) =
-            self.trail_query(node, TrailQuery::Grounds(position), under)
-        {
-            due.push((node, grounds, cited_at));
-        }
-        while let Some((node, grounds, cited_at)) = due.pop() {
-            self.relied_on.insert(node);
-            flaws.extend(grounds.baseless.iter().map(|&position| (node, position)));
-            let choices = grounds.choices.iter().filter(|&&it| trace.seen.insert((node, it)));
-            trace.choices.extend(choices.map(|&it| Unshown::at(node, it, under)));
-            for (keys, time) in &grounds.standing {
-                let time = self.question.scope.cutoff().max(*time).max(cited_at);
-                let trust = self.verify_upstream(node, keys, time, under);
-                self.doubt_question(node, trust);
-            }
-            for (receive, sender, query) in &grounds.receives {
-                let vertex = self.index_of(&Id::Record(node, *receive));
-                if !trace.seen.insert((node, *receive))
-                    || vertex.is_some_and(|it| self.shows_send_of(it))
-                {
-                    continue;
-                }
-                match self.trail_query(*sender, query.clone(), under) {
-                    Some(TrailFinding::Grounds(Some(it))) => due.push((*sender, it, Time(0))),
-                    Some(_) => flaws.push((node, *receive)),
-                    // A liar can believe a node that does not exist.
-                    None if self.seal.row(*sender).is_none() => flaws.push((node, *receive)),
-                    None => {}
-                }
-            }
-        }
-        flaws
     }
 }

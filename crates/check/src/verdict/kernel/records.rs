@@ -1,7 +1,5 @@
 //! Applies the rule to each vertex, and to each claim about an interval.
 
-mod mark;
-
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
@@ -9,15 +7,14 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
 use itertools::Itertools;
 
-pub(super) use self::mark::Mark;
-use super::gaps::{Gap, GapReason};
-use super::prover::{Body, Doubt, DoubtKind, Id, Prover, Trust};
-use super::render::map;
-use super::retry::Retry;
-use super::screen::Screened;
 use crate::queries::{Finding, Step};
 use crate::rule::{Beliefs, Cursors, Replay, Replayed, Strangers};
-use crate::{FaultKind, LogQuery, Scope, Window};
+use crate::verdict::gaps::{Gap, GapReason};
+use crate::verdict::parallel::map;
+use crate::verdict::prover::{Body, Doubt, DoubtKind, Id, Prover, Trust};
+use crate::verdict::retry::Retry;
+use crate::verdict::screen::Screened;
+use crate::{LogQuery, Window};
 
 /// How many states are checked upstream of one tuple, or of all that one `find` lists. A job
 /// that is done rests on two for each task.
@@ -28,7 +25,7 @@ pub(crate) const NOT_BY_THE_RULES: &str = "it is not what the rules give for the
 pub(crate) const NO_EVIDENCE: &str = "it contradicts its log, but the evidence is out of reach";
 
 /// An account of beliefs that has been compared with its sender's.
-pub(super) struct Compared<'w> {
+pub(in crate::verdict) struct Compared<'w> {
     pub beliefs: &'w Beliefs,
     /// The first send that had not arrived by its end.
     pub waiting: Option<Position>,
@@ -43,14 +40,18 @@ impl<'w> Prover<'w> {
         self.open_blocks(first);
         for at in first..self.vertices.len() {
             let Body::Step(step) = self.vertices[at].body else { continue };
+            if self.vertices[at].trust == Trust::Verified {
+                continue;
+            }
             match self.verify_in_cell(at, step) {
                 Some(trust) => self.vertices[at].trust.settle(trust),
-                None => self.check_alone(at, step),
+                None => self.check_alone(at),
             }
         }
     }
 
-    pub fn check_alone(&mut self, at: usize, step: &'w Step) {
+    pub fn check_alone(&mut self, at: usize) {
+        let Some(step) = self.step_at(at) else { return };
         let node = self.vertices[at].id.node();
         let retry = || Retry::Record(node, step.record.position);
         let trust = self.or_retry(retry, |it| it.verify_record(at, step));
@@ -58,55 +59,13 @@ impl<'w> Prover<'w> {
     }
 
     /// Any message may be delayed, so one in flight is as true as its send.
-    pub fn check_in_flight(&mut self, at: usize, sender: NodeId, position: Position) {
+    pub fn check_in_flight(&mut self, at: usize) {
+        let Id::InFlight(sender, position) = self.vertices[at].id else { return };
         let trust = match self.query(sender, LogQuery::step(position), Some(at)) {
             Some(Finding::Step(send)) => self.verify_record(at, send),
             _ => Trust::unverified("its send could not be read"),
         };
         self.vertices[at].trust.settle(trust);
-    }
-
-    /// The causes of an absence stand in for its replay only if all of them could be looked up.
-    pub fn replay_if_unexplained(&mut self, at: usize, absent: &Pattern, earlier_gaps: usize) {
-        if self.vertices[at].trust == Trust::Verified
-            && self.gaps[earlier_gaps..].iter().any(Gap::is_undone_lookup)
-        {
-            self.check_since(at, absent, self.question.scope.from);
-        }
-    }
-
-    /// Nor does a sender's log stand in for the replay of a belief, if it has lost what it had signed.
-    pub fn replay_beside_losses(&mut self) {
-        let lost = self.faults.iter().filter(|(fault, ..)| fault.kind == FaultKind::LostData);
-        let lost = lost.map(|(fault, ..)| fault.node).collect_vec();
-        for at in (0..self.vertices.len()).take_while(|_| !lost.is_empty()) {
-            let vertex = &self.vertices[at];
-            let mut senders = vertex.next.iter().map(|&cause| self.vertices[cause].id.node());
-            if let Id::Absent(node, belief) | Id::Still(node, belief) = vertex.id.clone()
-                && vertex.trust == Trust::Verified
-                && senders.any(|sender| sender != node && lost.contains(&sender))
-            {
-                let Scope { from, to, .. } = self.question.scope;
-                let trust = self.verify_span(node, &belief, from, to, Some(at));
-                self.vertices[at].trust.lower_to(trust);
-            }
-        }
-    }
-
-    /// Checks a vertex by a replay of its node's `pattern`, up to the end of the window.
-    pub fn check_since(&mut self, at: usize, pattern: &Pattern, from: Time) {
-        let (node, to) = (self.vertices[at].id.node(), self.question.scope.to);
-        let trust = self.verify_span(node, pattern, from, to, Some(at));
-        self.vertices[at].trust.settle(trust);
-    }
-
-    /// Verifies an observation, or an absence whose lookup leaves nothing to replay. A step or a
-    /// message never passes so.
-    pub fn take_as_read(&mut self, at: usize) {
-        let vertex = &mut self.vertices[at];
-        if matches!(vertex.body, Body::Absence | Body::Observed(_)) {
-            vertex.trust.settle(Trust::Verified);
-        }
     }
 
     /// The trust due to the node's index of `pattern`, at every instant from `from` to `to`.
@@ -298,6 +257,9 @@ impl<'w> Prover<'w> {
                 it.judge(node, replay, &screened, under)
             }
         });
+        if let (LogQuery::Interval(window), Trust::Verified) = (&query, &trust) {
+            self.ledger.links.note_span(node, window);
+        }
         (trust, Some(replay))
     }
 

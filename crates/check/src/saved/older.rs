@@ -1,0 +1,237 @@
+//! An answer that an earlier release saved, beside two of today's from the same pages.
+//!
+//! Searches change from one release to the next, and an old proof has only the pages that its own search read.
+//! So the file's graph goes to the kernel as a draft, which proves it with no search. Today's search also runs,
+//! as far as the pages go. Any liar that it finds counts. Its causes count only if it lacked no page.
+
+use foldhash::{HashMap, HashSet};
+use inquest_roster::Time;
+use itertools::Itertools;
+
+use super::Match;
+use super::proof::LACKS_PAGES;
+use crate::Answer;
+use crate::answer::{Accusation, Gap, Kind, Outcome, Status, Vertex};
+
+type ById<'a> = HashMap<&'a str, &'a Vertex>;
+
+/// `drawn` is what the kernel has made of the file's graph.
+pub(super) fn judge(saved: &Answer, drawn: &Answer, searched: &Answer) -> Match {
+    let [own, proven, found] = [saved, drawn, searched].map(by_id);
+    let is_proven = |it: &Vertex| {
+        let is_in = |all: &ById| all.get(&*it.id).is_some_and(|new| says_no_more(it, new, saved));
+        is_in(&proven) || lacks_pages(drawn) && is_in(&found)
+    };
+    let is_searched = !lacks_pages(searched);
+    if saved.question != drawn.question || saved.seal != drawn.seal {
+        Match::Revised("question")
+    } else if own.len() != saved.vertices.len() || !saved.vertices.iter().all(is_proven) {
+        Match::Revised("vertices")
+    } else if !has_the_faults(saved, [drawn, searched]) {
+        Match::Revised("faults")
+    } else if !has_the_gaps(saved, [&own, &proven], drawn, searched) {
+        Match::Revised("gaps")
+    } else if !is_well_formed(saved, &own) || !has_the_lists(saved, drawn, searched) {
+        Match::Revised("summary")
+    } else if !is_searched {
+        Match::Unsearched
+    } else if drawn.tried.iter().any(|link| !has_link(link, &own, &found)) {
+        Match::Revised("links")
+    } else if causes(saved, &own) != causes(searched, &found)
+        || ![saved.outcome, Some(Outcome::Unknown)].contains(&searched.outcome)
+    {
+        Match::Revised("summary")
+    } else if saved
+        .vertices
+        .iter()
+        .any(|old| found.get(&*old.id).is_some_and(|new| old.rule != new.rule))
+    {
+        Match::Revised("vertices")
+    } else if has_other_words(saved, searched, &found) {
+        Match::Unsearched
+    } else {
+        Match::Redrawn
+    }
+}
+
+fn by_id(answer: &Answer) -> ById<'_> {
+    answer.vertices.iter().map(|it| (&*it.id, it)).collect()
+}
+
+fn lacks_pages(answer: &Answer) -> bool {
+    answer.missing.iter().any(|gap| gap.reason == LACKS_PAGES)
+}
+
+/// Whether it says something of its search that today's does not.
+fn has_other_words(saved: &Answer, searched: &Answer, found: &ById) -> bool {
+    let is_repeated = |old: &Vertex| {
+        old.note.is_none() || found.get(&*old.id).is_some_and(|new| new.note == old.note)
+    };
+    !(saved.limits.iter().all(|it| searched.limits.contains(it))
+        && saved.vertices.iter().all(is_repeated))
+}
+
+fn says_no_more(old: &Vertex, new: &Vertex, saved: &Answer) -> bool {
+    let facts = |it: &Vertex| {
+        let seen = it.observed.as_ref().map(|it| (it.logged.clone(), it.found));
+        let rule = it.rule.clone().filter(|_| seen.is_none());
+        let causes = it.causes.iter().cloned().sorted().collect_vec();
+        let cited = it.folded_causes.iter().cloned().sorted().collect_vec();
+        let (reason, note, sentence_before, runner_up, tested, live) = Default::default();
+        let (folded, behind, ran_out, observed, status) =
+            (None, None, None, None, Status::Verified);
+        let words = Vertex { reason, note, sentence_before, runner_up, tested, live, ..it.clone() };
+        (
+            seen,
+            Vertex {
+                rule,
+                causes,
+                folded_causes: cited,
+                folded,
+                behind,
+                ran_out,
+                observed,
+                status,
+                ..words
+            },
+        )
+    };
+    let rival = |it: &Vertex| it.runner_up.as_ref().map(|it| it.tuple.clone());
+    // The note of an input or a choice is from the log, and says who gave it. Any other is a search's.
+    let note = new
+        .note
+        .as_deref()
+        .filter(|_| matches!(old.kind, Kind::Input | Kind::Retract | Kind::Choice));
+    let may_add = old.observed.is_some() || saved.question.verb == "effects";
+    facts(old) == facts(new)
+        && match old.status {
+            Status::Unverified => new.status != Status::Faulty,
+            status => new.status == status,
+        }
+        && (old.live.is_none() || old.observed.is_some() || old.live == new.live)
+        && (old.runner_up.is_none() || old.status != Status::Verified || rival(old) == rival(new))
+        && match (old.note.as_deref(), note) {
+            (Some(old), Some(new)) => old == new || may_add && old.starts_with(new),
+            (Some(_), None) => {
+                may_add
+                    || matches!(old.kind, Kind::Absent | Kind::Send | Kind::Reset | Kind::InFlight)
+            }
+            (None, new) => new.is_none(),
+        }
+}
+
+/// Each node that the file accuses must be proven at fault, and it must name each liar that is.
+fn has_the_faults(saved: &Answer, today: [&Answer; 2]) -> bool {
+    let is_same = |old: &Accusation, new: &Accusation| {
+        Accusation { on_trigger_path: old.on_trigger_path, ..new.clone() } == *old
+    };
+    let proven =
+        today.iter().flat_map(|it| it.faults.iter().chain(it.known_liars.iter().flatten()));
+    let mut accused = saved.faults.iter().chain(saved.known_liars.iter().flatten());
+    let is_named = |new: &Accusation| {
+        saved.faults.iter().any(|it| (&it.node, it.kind) == (&new.node, new.kind))
+    };
+    accused.all(|old| proven.clone().any(|new| is_same(old, new)))
+        && today.iter().flat_map(|it| &it.faults).all(is_named)
+}
+
+/// The file must list each node at which today's checks have met a gap.
+fn has_the_gaps(
+    saved: &Answer,
+    [own, proven]: [&ById; 2],
+    drawn: &Answer,
+    searched: &Answer,
+) -> bool {
+    let status = |all: &ById, gap: &Gap| Some(all.get(gap.under.as_deref()?)?.status);
+    // If the kernel lacked the pages for a vertex, today's search has proven it.
+    let is_made_good = |gap: &Gap| {
+        let is_lower = |it: &Vertex| proven.get(&*it.id).is_none_or(|new| new.status != it.status);
+        status(own, gap).is_some_and(|it| it != Status::Unverified)
+            && saved.vertices.iter().any(is_lower)
+    };
+    let unread = drawn
+        .missing
+        .iter()
+        .filter(|it| it.reason == LACKS_PAGES && saved.complete && !is_made_good(it));
+    let met = searched.missing.iter().filter(|_| !lacks_pages(searched));
+    let others = drawn.missing.iter().chain(met).filter(|it| it.reason != LACKS_PAGES);
+    let listed: HashSet<_> = saved.missing.iter().map(|it| &it.node).collect();
+    saved.complete == saved.missing.is_empty()
+        && unread.chain(others).all(|it| listed.contains(&it.node))
+}
+
+/// Whether its summary names only its own vertices, and only verified ones as causes.
+fn is_well_formed(saved: &Answer, own: &ById) -> bool {
+    let bursts = saved.bursts.iter().flatten().chain(&saved.net_change);
+    let mut causes = bursts.flat_map(|it| &it.causes).chain(&saved.root_causes);
+    let is_cause = |it: &Vertex| {
+        it.status == Status::Verified
+            && (it.self_reported
+                || matches!(it.kind, Kind::Absent | Kind::Standing | Kind::InFlight))
+    };
+    let mut named = (saved.vertices.iter().filter_map(|it| it.behind.as_ref()))
+        .chain(saved.root.iter().chain(&saved.lost).chain(&saved.unexplained))
+        .chain(saved.leads.iter().chain(&saved.tainted).flatten())
+        .chain(saved.waits.iter().flatten().map(|it| &it.vertex))
+        .chain(saved.in_flight.iter().map(|it| &it.vertex));
+    let is_placed = |it: &Vertex| {
+        let above = it.behind.as_deref().and_then(|id| own.get(id));
+        above.is_none_or(|above| {
+            saved.root.as_ref() != Some(&it.id)
+                && !(above.kind == Kind::Absent && above.causes.contains(&it.id))
+        })
+    };
+    causes.all(|id| own.get(&**id).is_some_and(|it| is_cause(it)))
+        && named.all(|id| own.contains_key(&**id))
+        && saved.vertices.iter().all(is_placed)
+        && saved.searched_from.iter().chain(&saved.checked_from).all(|it| Time::parse(it).is_some())
+        && saved.digested <= Some(saved.vertices.len())
+        && saved.digest == saved.digest().to_string()
+}
+
+/// The root and the lists take only lookups, with which today's search begins too.
+fn has_the_lists(saved: &Answer, drawn: &Answer, searched: &Answer) -> bool {
+    let lists = |it: &Answer| {
+        (it.tuples.clone(), it.nodes.clone(), it.changes.clone(), it.change_count, it.more_changes)
+    };
+    // The kernel lists no observations, so there the search must have read the list.
+    let is_read = drawn.stats.nodes > 0 || !lacks_pages(searched);
+    (lists(saved) == lists(searched) && is_read
+        || lists(saved) == lists(drawn) && !lacks_pages(drawn) && !drawn.changes.is_empty())
+        && (saved.root == searched.root
+            || lacks_pages(searched)
+                && saved.root.is_some()
+                && (searched.root.is_none() || saved.question.verb == "why-late"))
+        && saved.nearest.iter().all(|it| searched.nearest.contains(it))
+}
+
+/// Whether today's search has what only a trial shows: the vertex, and the edge to it if the file has one.
+fn has_link((near, far): &(String, String), own: &ById, found: &ById) -> bool {
+    let has_edge = |all: &ById| {
+        let cites =
+            |effect: &str, cause| all.get(effect).is_some_and(|it| it.causes.contains(cause));
+        cites(near, far) || cites(far, near)
+    };
+    found.contains_key(&**far)
+        && (!has_edge(own) || has_edge(found) || !found.contains_key(&**near))
+}
+
+/// What a search concludes, in any order.
+fn causes<'a>(answer: &'a Answer, vertices: &ById<'a>) -> impl PartialEq + use<'a> {
+    let set = |ids: &'a [String]| ids.iter().sorted().collect_vec();
+    let bursts = answer.bursts.iter().flatten().chain(&answer.net_change);
+    let bursts = bursts.map(|it| (&it.first, &it.last, it.changes, set(&it.causes))).collect_vec();
+    let is_effect = |it: &&&Vertex| answer.question.verb == "effects" && !it.is_renewal();
+    let effects = vertices.values().filter(is_effect).map(|it| &it.id).sorted().collect_vec();
+    let waits =
+        answer.waits.iter().flatten().map(|it| (&it.node, &it.peer, it.kind, it.ms, &it.from));
+    let lists = [&answer.root_causes, &answer.lost, &answer.unexplained].map(|it| set(it));
+    (
+        lists,
+        bursts,
+        effects,
+        waits.collect_vec(),
+        answer.more_waits,
+        answer.tainted.as_deref().map(set),
+    )
+}
