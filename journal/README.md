@@ -551,6 +551,7 @@ A patch beside an entry has the code that it discusses.
 - [Later rosters opened and closed gaps in the past](members-of-the-wrong-time.md)
 - [Leaders kept failing over a retired node's head](disputed-heads.md)
 - [Leads that went missing](leads-that-went-missing.md)
+- [News that a liar hid between its false steps](news-that-a-liar-hid.md)
 - [Liars that answers still miss](liars-that-answers-still-miss.md)
 - [Lost spans could make `check` refuse a true proof](lost-spans-failed-a-true-proof.md)
 - [Lowering the hold time reset healthy links](shorter-hold-reset-idle-links.md)

@@ -14,7 +14,6 @@
 | sequence `56304796 restart:0 restore-all:7 wipe:7 kill:7 backup:8 expire:7 add:0 restore-most:9 damage:7` | A write is a gap, although five nodes have its block. Untraced. |
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
 | `sim` 47000000762 | `effects` of a link's new cost omits a send that cites it, and shows a renewal that does. The old cost, given in the same tick, would have led to that send too, so the judge is probably too strict. |
-| `sim` 47000000816 with `--lie random` | A partial `why-not` gives the true withdrawal as a lead, but shows no trail from it to the gap. The lead's node lacks later writes. |
 | `sim` 47000001085 | It took over 120 s on a busy host. Not rerun. |
 | `sim` 20000002579 | It takes 300 s of CPU. |
 | `rr` 79000002334 | `why` of an address omits two changes that cancel out, and so keep the shorter prefix that it falls back on at its value. That prefix has no burst, and gets no trials. The named cause is right and suffices. |
@@ -33,9 +32,7 @@
 | `history` 7310064, 7310082, 7320002, 7320003 | A seventh copy, for up to 48 s. Untraced. |
 | `history` 5120004, 7310028 | A gateway's false gap after a total loss. Probably mended, and not rerun. |
 | `sim` 20000002028, 20000000222, 12000002272, 12000001894, 20000000248, 31000001695; `history` 5120013; sequences 413, 2442, 47427 | They pass now, and were never traced. |
-| `lab bench incident --nodes 300 --rate 100 --window-s 20 --qps 6 --seconds 30`, 560110 | In one run of six, two answers had no lead behind the liar `r-3`, although correct logs reach the cause. One was a `why-not` with the outcome `happened`. They were not kept. Six runs of 0.5.0 had none. |
 | `lab bench incident --nodes 1000 --rate 30 --window-s 20 --qps 3 --seconds 30`, 661207, on 0.5.0 | 17 of 90 answers were judged wrong in one run of three, and not kept. The benchmark dated a planted write by its last try, so a window could begin after it. That is mended, and is the likely cause. |
-| `lab bench incident` on 300 nodes, on 0.5.0 | A `why` over a window showed a reset and an origin as leads behind a liar, and not the planted cost rise. The route had fallen back 29 times after the origin stalled. Untraced. |
 | `rr` 80000000178, 80000001680, 80200000068, 80200000396, 80200002228 | Wrong answers with a `ran_out` cause, on a build before its last fixes. Not run again. |
 | `lab bench incident` on 300 nodes, 831461, at `a59c6cc9` | On a saturated host, four `why`s found no change where the benchmark expected a route. The route may never have come. Untraced. |
 | `observed::sweep` 8101083, 8101886 | `effects` omits what a new source brought behind a closed gate, with no mark. `why` names an undone change, as untested. The 2,300 systems from 8100000 had 7 wrong answers in 54,826: two such omissions, and five bystanders of `why`, of which four were not read and may be unmarked. |

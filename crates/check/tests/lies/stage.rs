@@ -18,7 +18,7 @@ use inquest_roster::{
     Format, Incarnation, Member, NodeId, Operator, Position, Roster, Rosters, SecretKey, Signer,
     Standing, Time, Timing,
 };
-use inquest_rules::{Cause, Engine, Event, Pattern, STANDARD, Support, Tuple};
+use inquest_rules::{Cause, Engine, Event, Pattern, STANDARD, Support, Tuple, Value};
 
 pub const PREFIX: &str = "10.0.0.0/8";
 pub const ROUTE: &str = "route(10.0.0.0/8)";
@@ -82,6 +82,10 @@ pub enum Conduct {
     Deaf,
     /// It ends no tick, and so sends only heartbeats.
     Mute,
+    /// It logs the withdrawals that it receives, and goes on using what they withdraw.
+    Stale,
+    /// It offers every route at no cost.
+    Cheap,
 }
 
 pub fn key(seed: u8) -> SecretKey {
@@ -373,12 +377,15 @@ impl Stage {
     }
 
     pub fn receive(&mut self, node: usize, message: &Message) {
-        if self.nodes[node].conduct == Conduct::Deaf {
-            self.forge_receive(node, message);
-            return;
-        }
         let Message { tuple, present, sent_at } = message.clone();
-        self.run(node, |engine, at, out| engine.receive(at, tuple, present, sent_at, out));
+        match self.nodes[node].conduct {
+            Conduct::Deaf => self.forge_receive(node, message),
+            Conduct::Stale if !present => {
+                let event = Event { tuple, present, cause: Cause::Receive { sent_at } };
+                self.log(node, Entry::Event { event, note: None })
+            }
+            _ => self.run(node, |engine, at, out| engine.receive(at, tuple, present, sent_at, out)),
+        };
     }
 
     /// Ends the session from a peer that has been silent.
@@ -632,8 +639,16 @@ impl Stage {
 
     fn log_events(&mut self, node: usize, events: Vec<Event>) -> Position {
         let first = self.nodes[node].packer.next_position();
-        for (sent_at, event) in (first..).zip(events) {
+        for (sent_at, mut event) in (first..).zip(events) {
             if event.tuple.is_outgoing() {
+                if event.present && self.nodes[node].conduct == Conduct::Cheap {
+                    let program = self.cluster.latest_program();
+                    let mut values =
+                        Vec::from_iter(program.values(&event.tuple).into_iter().flatten());
+                    values[2] = Value::Int(0);
+                    let belief = program.tuple(event.tuple.table(), &values).unwrap();
+                    event.tuple = belief.mirrored(event.tuple.peer());
+                }
                 let tuple = event.tuple.mirrored(id(node));
                 let session = self.nodes[node].outgoing[event.tuple.peer().index()].as_mut();
                 session.unwrap().1.push(Message { tuple, present: event.present, sent_at });

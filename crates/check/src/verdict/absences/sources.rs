@@ -55,7 +55,7 @@ impl<'w> Graph<'w> {
     /// are leads. None if that is not so.
     pub(super) fn lead_to_withdrawals(&mut self, root: usize) -> Option<()> {
         let mut gaps = self.gaps.iter().filter(|_| self.ended().is_some());
-        gaps.find(|it| it.retry() && it.under.is_some_and(|at| at != root))?;
+        let gap = gaps.find(|it| it.retry() && it.under.is_some_and(|at| at != root))?.under?;
         let (.., sources) = self.noted_sources()?;
         if sources.is_empty() || sources.iter().any(|it| it.what.is_standing_input()) {
             return None;
@@ -68,7 +68,10 @@ impl<'w> Graph<'w> {
             let key = self.cluster.latest_program().pattern_of_key(tuple.key());
             let removal = key.and_then(|key| self.removal(*node, &key, root)?.position);
             let lead = removal.and_then(|it| self.record(*node, it, Some(root)));
-            self.trails.leads.extend(lead.filter(|&at| at >= first));
+            if let Some(lead) = lead.filter(|&at| at >= first) {
+                self.trails.leads.push(lead);
+                self.trails.behind.insert(lead, gap);
+            }
         }
         self.expand_from(first);
         Some(())

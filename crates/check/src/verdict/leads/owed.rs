@@ -1,7 +1,7 @@
 //! The news that a liar owed its receiver, whatever date it gave its false step.
 //!
 //! This runs the liar's rules on its own inputs and on what its senders logged as sent to it, back
-//! from the false step, until they give what the receiver already had.
+//! from the false step, through the question's window and until they give what the receiver already had.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +12,7 @@ use inquest_rules::{Derivation, Facts, Kind, Pattern, Program, Tuple};
 use itertools::Itertools;
 
 use super::Break;
+use super::history::{History, Instant};
 use crate::queries::{Course, Finding, Period, QUIET_MS, TrailFinding};
 use crate::rule::UNCHANGED_MS;
 use crate::verdict::graph::{Graph, Id, Trust};
@@ -68,9 +69,6 @@ impl Searches {
     }
 }
 
-/// A change, placed in the order of its date.
-type Instant = (Time, NodeId, Position);
-
 type Place = (NodeId, Position);
 
 /// The budget has run out, or the search has met a loss.
@@ -94,25 +92,16 @@ struct Lawful<'g, 'w> {
 }
 
 impl<'w> Graph<'w> {
-    /// Adds a search for each tuple that a liar should have let go, in a `why-not --gone`.
+    /// Adds a search for each tuple that a liar should have let go, and that a `why-not` rests on.
     pub(super) fn add_kept(&mut self, searches: &mut Searches) {
-        if !matches!(self.question.subject, Subject::WhyStill { .. }) {
-            return;
-        }
-        for at in 0..self.vertices.len() {
-            let vertex = &self.vertices[at];
-            let (&Id::Still(node, ref keys), Trust::Faulty(_)) = (&vertex.id, &*vertex.trust)
-            else {
-                continue;
-            };
-            let (key, time) = (keys.keys_only(), self.question.scope.to);
-            let Some(holding) = self.holding(node, &key, Some(at)) else { continue };
-            let kept = holding.held.iter().filter_map(|it| Some(it.entry.event()?.tuple.clone()));
+        for (node, key, at) in self.false_states() {
+            let Some(state) = self.state(node, &key, Some(at)) else { continue };
+            let kept = state.held.iter().filter_map(|it| Some(it.entry.event()?.tuple.clone()));
             let (dates, all_since, record, named, transit_ms) = Default::default();
             let at = Break {
                 node,
                 key,
-                time,
+                time: self.question.scope.to,
                 dates,
                 all_since,
                 record,
@@ -122,6 +111,29 @@ impl<'w> Graph<'w> {
                 under: at,
             };
             searches.begin(at, Some(kept.collect()));
+        }
+    }
+
+    /// The keys that contradict their logs at the end of the window, each with the vertex that rests on it.
+    /// A tuple that has `happened` may have a trail of true steps, and still stand only because of a liar.
+    fn false_states(&self) -> Vec<(NodeId, Pattern, usize)> {
+        let is_false = |trust: &Trust| matches!(trust, Trust::Faulty(_));
+        match (&self.question.subject, self.root) {
+            (Subject::WhyStill { .. }, _) => {
+                let staying = self.vertices.iter().zip(0..).filter_map(|(it, at)| match &it.id {
+                    Id::Still(node, keys) if is_false(&it.trust) => {
+                        Some((*node, keys.keys_only(), at))
+                    }
+                    _ => None,
+                });
+                staying.collect()
+            }
+            (Subject::WhyNot { .. }, Some(root)) if self.step_at(root).is_some() => {
+                let states = self.upstream.iter().filter(|(_, trust)| is_false(trust));
+                let states = states.filter(|((.., time), _)| *time == self.question.scope.to);
+                states.map(|((node, keys, _), _)| (*node, keys.clone(), root)).sorted().collect()
+            }
+            _ => Vec::new(),
         }
     }
 
@@ -138,8 +150,8 @@ impl<'w> Graph<'w> {
         due.into_iter().map(run).collect()
     }
 
-    /// The first and last change to what the rules give, since they gave what the false step
-    /// replaced. If they did not at this depth, only the last, and a deeper search is due.
+    /// The changes to what the rules give that are worth following. If this depth is not enough, only the last,
+    /// and a deeper search is due.
     fn owed_news(
         &mut self,
         search: &Search,
@@ -154,7 +166,9 @@ impl<'w> Graph<'w> {
         };
         let program = self.program_at(at.node, *time, under)?;
         let had = search.kept.clone().or_else(|| self.replaced_at(at))?;
-        let since = time.minus_ms(DEPTHS_MS[depth]).max(scope.cutoff()).min(*time);
+        let opened = scope.from.minus_ms(1);
+        let since = time.minus_ms(DEPTHS_MS[depth]).min(opened.max(time.minus_ms(UNCHANGED_MS)));
+        let since = since.max(scope.cutoff()).min(*time);
         let until = time.plus_ms(at.transit_ms).min(scope.to).max(*time);
         let mut lawful = Lawful {
             graph: self,
@@ -169,22 +183,25 @@ impl<'w> Graph<'w> {
             has_read_all: true,
             courses: HashMap::default(),
         };
-        let mut changes = Vec::new();
-        let found = lawful.changes_since(&had, &mut changes);
+        let mut history = History::seeking(had);
+        let ended = lawful.go_back(&mut history, opened);
         if !lawful.has_read_all {
             lawful.ask_ahead();
             return None;
         }
-        match found {
-            Ok(false) if since > scope.cutoff() => {
-                let deeper = Search { has_lead: !changes.is_empty(), ..search.clone() };
+        let is_enough = history.is_telling() && since <= opened;
+        match ended {
+            Ok(()) if !is_enough && since > scope.cutoff() => {
+                let deeper = Search { has_lead: history.ends().next().is_some(), ..search.clone() };
                 searches.due[depth + 1].push(deeper);
             }
-            Ok(_) => {}
+            Ok(()) => {}
             Err(Unfinished) => _ = self.trails.limits.insert(UNFINISHED.to_owned()),
         }
-        let first = changes.last().filter(|_| matches!(found, Ok(true)));
-        Some(first.into_iter().chain(changes.first()).copied().collect())
+        let is_last = is_enough || ended.is_err() || since <= scope.cutoff();
+        let lasting = if is_last { history.lasting(opened) } else { Vec::new() };
+        let news = history.ends().chain(lasting);
+        Some(news.map(|(_, node, position)| (node, position)).unique().collect())
     }
 
     /// What stood in place of the false step, in the liar's form.
@@ -217,22 +234,16 @@ impl<'w> Graph<'w> {
 }
 
 impl<'w> Lawful<'_, 'w> {
-    /// Lists the changes that gave the key another value, latest first, and says whether it `had`
-    /// that value before them.
-    fn changes_since(
-        &mut self,
-        had: &[Tuple],
-        changes: &mut Vec<Place>,
-    ) -> Result<bool, Unfinished> {
-        let mut later = self.held(&self.search.at.key)?;
-        while later != had && self.has_read_all {
-            let Some(change @ (_, node, position)) = self.latest.take() else { return Ok(false) };
+    /// Lists the key's values through a window that has `opened`, and on until they are telling.
+    fn go_back(&mut self, history: &mut History, opened: Time) -> Result<(), Unfinished> {
+        history.latest = self.held(&self.search.at.key)?;
+        while let Some(change) = self.latest.take().filter(|_| self.has_read_all)
+            && (change.0 > opened || !history.is_telling())
+        {
             self.before = Some(change);
-            let earlier = self.held(&self.search.at.key)?;
-            changes.extend((earlier != later).then_some((node, position)));
-            later = earlier;
+            history.add(change, self.held(&self.search.at.key)?);
         }
-        Ok(true)
+        Ok(())
     }
 
     /// In a try that is lost. The rules would come to one table after another, in a wave for each.

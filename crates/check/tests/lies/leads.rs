@@ -1,0 +1,215 @@
+//! A liar on the trail hides no change that reached it through correct nodes.
+//!
+//! Each story is one of the incident benchmark's, with a link that resets before or after it. A second fleet
+//! without the liar says whose routes the incident changes.
+
+use inquest_check::{Answer, Subject};
+use inquest_roster::Time;
+use inquest_rules::{STANDARD, Tuple, Value};
+use itertools::Itertools;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+
+use crate::bursts::ORIGIN;
+use crate::stage::{Conduct, PREFIX, ROUTE, Stage, id};
+
+const ROUTERS: usize = 9;
+
+#[test]
+fn a_change_that_reached_a_liar_is_a_cause_or_a_lead() {
+    let once_wrong = [32, 39, 56, 103, 104, 115, 138, 145, 1002, 1004];
+    assert_eq!((0..20).chain(once_wrong).flat_map(mistakes).join("\n"), "");
+}
+
+#[test]
+fn each_lasting_change_in_a_window_is_a_lead_behind_a_liar() {
+    let links = [(0, 1, 1), (0, 2, 2), (0, 3, 3), (0, 4, 4), (1, 5, 9), (2, 5, 9), (3, 5, 9)];
+    let mut stage = Stage::of(17, STANDARD, &[&links[..], &[(4, 5, 9), (5, 6, 1)]].concat());
+    stage.nodes[5].conduct = Conduct::Cheap;
+    stage.put(0, ORIGIN);
+    stage.wait(7);
+    let from = stage.now;
+    let rises = [1, 2, 3].map(|node| {
+        let position = stage.put(node, "link(r-0, 30)");
+        stage.wait(7);
+        format!("r-{node}@{position}")
+    });
+    let mut why = stage.question(Subject::Burst { node: id(6), pattern: stage.pattern(ROUTE) });
+    why.scope.from = from;
+    let answer = stage.walk(why).1.answer;
+    assert_eq!(Vec::from_iter(rises.iter().filter(|it| !shows(&answer, it))), [""; 0]);
+}
+
+#[test]
+#[ignore = "takes minutes; INQUEST_SEED and INQUEST_QUESTIONS choose the stories"]
+fn sweep() {
+    let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let first = number("INQUEST_SEED", 1_000);
+    let seeds = first..first + number("INQUEST_QUESTIONS", 1_000);
+    assert_eq!(seeds.flat_map(mistakes).inspect(|it| println!("{it}")).count(), 0);
+}
+
+/// A node, a tuple, and whether it is put or dropped.
+type Write = (usize, String, bool);
+type Routes = Vec<Option<Tuple>>;
+
+#[derive(Debug)]
+struct Story {
+    nodes: usize,
+    links: Vec<(usize, usize, u32)>,
+    liar: usize,
+    conduct: Conduct,
+    incident: Vec<Write>,
+    /// The links that are reset and come back, before the incident and after it.
+    resets: [Vec<(usize, usize)>; 2],
+    /// How long after the prefix is announced the window of `why` opens.
+    opens_ms: u64,
+}
+
+struct Played {
+    stage: Stage,
+    /// When the windows of `why` and `why-not` open.
+    opened: [Time; 2],
+    routes: [Routes; 2],
+    causes: Vec<String>,
+}
+
+fn mistakes(seed: u64) -> Vec<String> {
+    let story = Story::random(seed);
+    let lawful = story.play(Conduct::Correct).routes;
+    let is_changed = |routes: &[Routes; 2], node: usize| routes[0][node] != routes[1][node];
+    if !is_changed(&lawful, story.liar) {
+        return Vec::new();
+    }
+    let Played { stage, opened, routes, causes } = story.play(story.conduct);
+    // A peer that it has drawn onto its own path offers it nothing.
+    if story.conduct == Conduct::Cheap && !is_changed(&routes, story.liar) {
+        return Vec::new();
+    }
+    let named = if seed.is_multiple_of(3) { "10.0.0.1" } else { PREFIX };
+    let pattern = |text: &str| stage.pattern(&text.replace(PREFIX, named));
+    let mut found = Vec::new();
+    for node in (0..ROUTERS).filter(|&it| is_changed(&lawful, it)) {
+        let why = Subject::Burst { node: id(node), pattern: pattern(ROUTE) };
+        let missed = [&routes[1], &lawful[1]].map(|it| missed(&stage, &routes[0][node], &it[node]));
+        let why_nots = missed
+            .into_iter()
+            .flatten()
+            .dedup()
+            .map(|it| (Subject::WhyNot { node: id(node), pattern: pattern(&it) }, opened[1]));
+        let why = is_changed(&routes, node).then_some((why, opened[0]));
+        for (subject, from) in why.into_iter().chain(why_nots) {
+            let mut question = stage.question(subject);
+            question.scope.from = from;
+            let answer = stage.finish(stage.start(question)).1.answer;
+            let ends_at_liar = answer.faults.iter().any(|it| it.on_trigger_path);
+            if !answer.complete || ends_at_liar && !causes.iter().any(|it| shows(&answer, it)) {
+                let Answer { question, outcome, missing, .. } = &answer;
+                let verb = &question.verb;
+                found.push(format!("{seed} {verb} r-{node} {outcome:?} {missing:?}; {story:?}"));
+            }
+        }
+    }
+    found
+}
+
+fn shows(answer: &Answer, cause: &String) -> bool {
+    answer.root_causes.iter().chain(answer.leads.iter().flatten()).contains(cause)
+}
+
+/// What an engineer would miss.
+fn missed(stage: &Stage, before: &Option<Tuple>, after: &Option<Tuple>) -> Option<String> {
+    let hop_and_cost = |route: &Tuple| match stage.cluster.latest_program().values(route)[1..3] {
+        [Some(Value::Node(hop)), Some(Value::Int(cost))] => (hop.index(), cost),
+        ref other => panic!("{other:?} is no route"),
+    };
+    let old @ (hop, cost) = hop_and_cost(before.as_ref()?);
+    match after {
+        None => Some(ROUTE.to_owned()),
+        Some(new) => {
+            (hop_and_cost(new) != old).then(|| format!("route({PREFIX}, r-{hop}, {cost})"))
+        }
+    }
+}
+
+impl Story {
+    /// `r-0` is the origin.
+    fn random(seed: u64) -> Self {
+        let rng = &mut rand::rngs::StdRng::seed_from_u64(seed);
+        let tree = (1..ROUTERS).map(|node| (rng.random_range(0..node), node)).collect_vec();
+        let mut others = (0..ROUTERS).tuple_combinations().collect_vec();
+        others.shuffle(rng);
+        let ends = tree.into_iter().chain(others.into_iter().take(5)).unique();
+        let links = ends.map(|(one, other)| (one, other, rng.random_range(1..10))).collect_vec();
+        let liar = rng.random_range(1..ROUTERS);
+        let sound = links.iter().filter(|it| it.0 != liar && it.1 != liar).take(4).collect_vec();
+        let &&(one, other, cost) = sound.choose(rng).unwrap();
+        let link = |cost, is_put| {
+            let end = |(node, peer)| (node, format!("link(r-{peer}, {cost})"), is_put);
+            [(one, other), (other, one)].map(end).into()
+        };
+        let incident = match rng.random_range(0..5) {
+            0 => vec![(0, ORIGIN.to_owned(), false)],
+            1 => vec![(other, ORIGIN.to_owned(), true)],
+            2 => vec![(one, format!("deny(r-{other}, {PREFIX})"), true)],
+            3 => link(cost + 20, true),
+            _ => link(cost, false),
+        };
+        let conducts = [Conduct::Stale, Conduct::Cheap, Conduct::Deaf, Conduct::Mute];
+        let conduct = *conducts.choose(rng).unwrap();
+        let resets = [0.3, 0.8].map(|odds| {
+            let stalled = *[0, liar, rng.random_range(0..ROUTERS)].choose(rng).unwrap();
+            let own = links.iter().map(|it| (it.0, it.1));
+            let own = own.filter(|it| it.0 == stalled || it.1 == stalled);
+            own.take(if rng.random_bool(odds) { rng.random_range(1..5) } else { 0 }).collect()
+        });
+        let opens_ms = *[2, 3, 7_000].choose(rng).unwrap();
+        // Above 16 nodes, a why-not takes another walk.
+        let nodes = [ROUTERS, 17][seed as usize % 2];
+        Self { nodes, links, liar, conduct, incident, resets, opens_ms }
+    }
+
+    fn play(&self, conduct: Conduct) -> Played {
+        let mut stage = Stage::of(self.nodes, STANDARD, &self.links);
+        if matches!(conduct, Conduct::Stale | Conduct::Cheap) {
+            stage.nodes[self.liar].conduct = conduct;
+        }
+        stage.put(0, ORIGIN);
+        let opened = stage.now.plus_ms(self.opens_ms);
+        stage.wait(7);
+        reset(&mut stage, &self.resets[0]);
+        stage.nodes[self.liar].conduct = conduct;
+        let before = routes(&stage);
+        let write = |(node, text, is_put): &Write| {
+            let position =
+                if *is_put { stage.put(*node, text) } else { stage.retract(*node, text) };
+            format!("r-{node}@{position}")
+        };
+        let causes = self.incident.iter().map(write).collect();
+        stage.wait(7);
+        let (after, settled) = (routes(&stage), stage.now);
+        stage.wait(1);
+        reset(&mut stage, &self.resets[1]);
+        Played { stage, opened: [opened, settled], routes: [before, after], causes }
+    }
+}
+
+/// Both ends give each link up, and open it again two seconds later.
+fn reset(stage: &mut Stage, links: &[(usize, usize)]) {
+    let ways = links.iter().flat_map(|&(one, other)| [(one, other), (other, one)]).collect_vec();
+    stage.cuts.clone_from(&ways);
+    for &(node, peer) in &ways {
+        if stage.nodes[node].incoming[peer].is_some() {
+            stage.reset(node, peer);
+        }
+    }
+    stage.wait(2);
+    stage.cuts.clear();
+    ways.into_iter().for_each(|(node, peer)| stage.reopen(node, peer));
+    stage.wait(7);
+}
+
+fn routes(stage: &Stage) -> Routes {
+    let route = |node: usize| Some(stage.nodes[node].engine.select(&stage.pattern(ROUTE)).pop()?.1);
+    (0..ROUTERS).map(route).collect()
+}
