@@ -59,7 +59,6 @@
   A `Feed` with the default `renews` vouches for a subscription that died silently, and for a hung poller whose rows had changed at each poll. A table that it has yet to give counts as empty inside rules, and wholly if the feed began with `observe`.
   A restart of the node forgets the times of changes that no lease has covered yet, so a later one of the same key can still go back.
 - `why-not`: the inputs of an excluded node are never tested. Where two cures each need two values that never stood, the inputs of only one may be named.
-  Its test makes it slower. On 300 nodes the median for a hung task went from 60 to 750 ms, untraced. That for a dropped filter went from under 0.7 s to 2.5 to 8 s, before the test's guessing was bounded, and was not measured again.
   The judge checks only the cures of questions about addresses, or beside resets or changes of rules, and not whether a cause is left out.
 - Observed tables: a copy that lags two changes behind its source, beside a blip of its upstream that was undone, was blamed on that blip as a tested cause. No fix was confirmed.
   A `why-not` about a `no-export` path has an untested cause that it did not have.

@@ -9,9 +9,9 @@ use inquest_roster::{NodeId, Position};
 
 use crate::expr::Env;
 use crate::plan::{Goal, Probe, Start};
-use crate::rule::Rule;
+use crate::rule::{Occurrence, Role, Rule};
 use crate::solve::{Row, Rows, Scratch, Solver, Source};
-use crate::{Derivation, Kind, Pattern, Program, Tuple};
+use crate::{Derivation, Event, Kind, Pattern, Program, Tuple};
 
 /// When an `every` ranges over more rows than this, their partners are listed in one lookup.
 const FEW_LOOKUPS: usize = 16;
@@ -68,6 +68,50 @@ impl Program {
         let reader = Reader::new(self, facts);
         let candidates = self.candidates(me, pattern, &reader);
         reader.finish(candidates)
+    }
+
+    /// Brings the `candidates` for one key up to date after a change, at a cost that goes by that alone. The change
+    /// is an event at a position, and the position of the row that it ended. None unless it names the key, and only
+    /// plain atoms read it.
+    pub fn amend<F: Facts>(
+        &self,
+        (me, key): (NodeId, &Pattern),
+        mut candidates: Vec<Derivation>,
+        (change, position, ended): (&Event, Position, Option<Position>),
+        facts: &mut F,
+    ) -> Result<Option<Vec<Derivation>>, F::Error> {
+        let rule_of = |it: &Occurrence| &self.rules[usize::from(it.rule.0)];
+        let readers = self.readers.get(usize::from(change.tuple.space())).into_iter().flatten();
+        let seeds =
+            readers.filter(|it| rule_of(it).head.space == key.space()).map(|it| match it.role {
+                Role::Plain(place) if it.names_key && !rule_of(it).body.gathers() => {
+                    Some((it, place))
+                }
+                _ => None,
+            });
+        let table = self.table_of(key).filter(|it| it.kind != Kind::Choice && key.is_exact());
+        let Some((table, seeds)) = table.zip(seeds.collect::<Option<Vec<_>>>()) else {
+            return Ok(None);
+        };
+        candidates.retain(|it| ended.is_none_or(|ended| !it.support.contains(&ended)));
+        let (reader, mut scratch) = (Reader::new(self, facts), Scratch::default());
+        let has_come = change.present && self.validate(&change.tuple, true).is_ok();
+        for (seed, place) in seeds.into_iter().filter(|_| has_come) {
+            let mut solver = Solver::new(rule_of(seed), me, &reader, &mut scratch);
+            if !seed.seed.unify(&change.tuple, &mut solver.scratch.env) {
+                continue;
+            }
+            solver.set_matched(place, position);
+            solver.solve(&seed.plan, |solver| {
+                let new = solver.derivation();
+                if key.matches_key(new.tuple.key())
+                    && let Err(at) = candidates.binary_search_by(|it| table.rank(it, &new))
+                {
+                    candidates.insert(at, new);
+                }
+            });
+        }
+        reader.finish(Some(candidates))
     }
 
     /// Whether `one` wins over `other`, a candidate for the same key.

@@ -22,6 +22,8 @@ pub struct Program {
     pub(crate) readers: Vec<Vec<Occurrence>>,
     pub(crate) explanations: Vec<Explanation>,
     pub(crate) noted: OnceLock<BTreeSet<TableId>>,
+    pub(crate) recursive: OnceLock<BTreeSet<TableId>>,
+    pub(crate) tried: OnceLock<BTreeSet<TableId>>,
 }
 
 /// Bytes or values that are not a tuple of this program.

@@ -69,7 +69,7 @@ impl<'a, S: Source> Solver<'a, S> {
         Self { rule, source, scratch }
     }
 
-    fn set_matched(&mut self, place: usize, position: Position) {
+    pub fn set_matched(&mut self, place: usize, position: Position) {
         self.scratch.matched[place] = position;
     }
 

@@ -143,7 +143,8 @@ impl Absence {
         if pattern.is_outgoing() {
             absence.find_grounds(view, scope, end)?;
         } else if pattern.is_message() {
-            absence.senders = senders(view, scope, pattern)?;
+            let sends = |peer| (peer, pattern.with_peer(peer).mirrored(view.node()));
+            absence.senders = senders(view, scope, pattern)?.into_iter().map(sends).collect();
             let roster = roster_at(view, scope.to)?;
             let is_excluded = |&it: &NodeId| roster.member(it).is_some() && !roster.is_active(it);
             absence.excluded = pattern.peer().filter(is_excluded);
@@ -341,20 +342,21 @@ fn roster_at<'a>(view: &View<'a>, time: Time) -> Read<&'a Roster> {
     view.cluster.rosters().version(version).ok_or(Unread::Unsealed)
 }
 
-fn senders(view: &View, scope: &Scope, belief: &Pattern) -> Read<Vec<(NodeId, Pattern)>> {
+fn senders(view: &View, scope: &Scope, belief: &Pattern) -> Read<Vec<NodeId>> {
     if !belief.is_message() || belief.is_outgoing() {
         return Ok(Vec::new());
     }
     // A node takes nothing from a peer that its roster has excluded.
     let (first, last) = (roster_at(view, scope.from)?, roster_at(view, scope.to)?);
-    let peers: BTreeSet<_> = match belief.peer() {
-        None => first.active().chain(last.active()).collect(),
+    let mut peers: Vec<_> = match belief.peer() {
+        None => itertools::merge(first.active(), last.active()).collect(),
         Some(peer) => {
             [peer].into_iter().filter(|&p| first.is_active(p) || last.is_active(p)).collect()
         }
     };
-    let others = peers.into_iter().filter(|&peer| peer != view.node());
-    Ok(others.map(|peer| (peer, belief.with_peer(peer).mirrored(view.node()))).collect())
+    peers.dedup();
+    peers.retain(|&peer| peer != view.node());
+    Ok(peers)
 }
 
 /// No message is on its way for longer than the longest transit, which may pass the lookback.

@@ -1,8 +1,9 @@
 //! Which steps are checked together, and what a [cell](crate::rule) acquits.
 //!
-//! In a small answer, a step shares its cell with the steps of its block that set it off. Where many
-//! vertices are added at once, all those of one block share one. Both follow from the graph alone.
+//! Where many vertices are added at once, all those of one block share a cell. Where a large answer grows
+//! slowly, a step shares one with the chain of steps that set it off. Both follow from the graph alone.
 //! A step's own check also reads what lies beside it, so an answer with any doubt is made again without cells.
+//! Most answers in a large fleet meet some liar, so a small one has none to begin with.
 
 use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Position};
@@ -57,6 +58,7 @@ impl<'w> Prover<'w> {
     /// A blank graph that checks steps one by one, if cells have acquitted any beside a liar, a gap or a
     /// doubt. In a large answer, that is only at the nodes which have one.
     pub fn without_doubtful_cells(&self) -> Option<Self> {
+        self.cells.acquitted.first()?;
         let node_at = |at: usize| self.vertices[at].id.node();
         let doubted = self.vertices.iter().positions(|it| it.trust != Trust::Verified);
         let doubted = doubted.chain(self.gaps.iter().filter_map(|gap| gap.under));
@@ -152,7 +154,8 @@ impl<'w> Prover<'w> {
         };
         let place = (node, position);
         if !self.cells.steps.contains_key(&place) {
-            let states = self.judge_cell(node, &step.cell()?);
+            let chain = step.cell().filter(|_| self.vertices.len() >= self.verifier.chains_from)?;
+            let states = self.judge_cell(node, &chain);
             self.cells.keep(node, states);
         }
         match *self.cells.steps.get(&place)? {

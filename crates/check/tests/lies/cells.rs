@@ -50,8 +50,8 @@ fn raise_cost(stage: &mut Stage, edit: impl FnOnce(&mut Event)) -> Position {
 fn cells_take_fewer_replays_and_accounts_than_steps_do() {
     let stage = Stage::converged(&[(0, 1, 1), (1, 2, 1), (2, 3, 1), (3, 4, 1)]);
     let question = stage.question(Subject::Event { node: id(4), position: stage.held(4, ROUTE) });
-    let [by_steps, by_chains, by_blocks] = [Walk::without_cells, |walk| walk, Walk::as_if_large]
-        .map(|prepare| {
+    let [by_steps, by_chains, by_blocks] =
+        [Walk::without_cells, Walk::by_chains, Walk::as_if_large].map(|prepare| {
             let mut walk = prepare(stage.start(question.clone()));
             assert!(walk.run(|source, request| stage.reply(source, request)).answer.is_clean());
             let is_replay = |(_, task): &&(_, Task)| {

@@ -557,7 +557,7 @@ impl Stage {
         REGROUPED.set(REGROUPED.get() + walk.progress());
         let is_served = !verdict.answer.missing.iter().any(|gap| gap.reason.contains("served"));
         if is_served && REGROUPED.get() <= MAX_REGROUPED {
-            let ways = [Walk::as_if_large, Walk::without_cells, Walk::without_looking_ahead];
+            let ways = [Walk::as_if_large, Walk::by_chains, Walk::without_looking_ahead];
             for prepare in &ways[..2 + usize::from(walk.progress() <= MAX_UNFORESEEN)] {
                 let mut walk = prepare(self.start(question.clone()));
                 let other = walk.run(|source, request| self.reply(source, request)).answer;

@@ -71,7 +71,7 @@ impl Asked {
             _ if answer.missing.iter().any(|gap| gap.reason.contains("served")) => None,
             _ if evidence.iter().any(|it| !matches!(it, Evidence::Log { .. })) => None,
             0 => Some(Walk::as_if_large as fn(Walk) -> Walk),
-            3 => Some(Walk::without_cells as _),
+            3 => Some(Walk::by_chains as _),
             _ => None,
         };
         let walk =

@@ -51,7 +51,8 @@ fn program(file: &File) -> Result<Program, Mistake> {
         check_name(explaining.clause.name, names)?;
         explanations.push(clause::explanation(explaining, &tables)?);
     }
-    Ok(Program { tables, rules, strata, writers, readers, explanations, noted: Default::default() })
+    let (noted, recursive, tried) = Default::default();
+    Ok(Program { tables, rules, strata, writers, readers, explanations, noted, recursive, tried })
 }
 
 fn check_name<'a>(

@@ -1,5 +1,7 @@
 //! Which obstacles tell where a tuple got furthest, and what a table can rest on.
 
+use std::collections::BTreeSet;
+
 use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Position};
 
@@ -13,7 +15,8 @@ impl Program {
     /// Whether the table's tuples can rest on a chain of messages that no choice breaks and that
     /// the rules do not bound, as routes do. Their absence can then take in the whole fleet.
     pub fn is_recursive(&self, table: TableId) -> bool {
-        Self::is_recursive_among(&[self], table)
+        let all = || self.tables_that(|it| Self::is_recursive_among(&[self], it.id));
+        self.recursive.get_or_init(all).contains(&table)
     }
 
     /// The same, if each node may be under any of some versions.
@@ -41,9 +44,15 @@ impl Program {
     /// the like. For one that rests on itself, as routes do, it would take the whole fleet each time. For one that rests
     /// on choices which lead to more choices, as jobs do, no rule says what would have been chosen.
     pub fn needs_trials(&self, table: TableId) -> bool {
-        let Some(table) = self.table(table).filter(|table| table.kind != Kind::Input) else {
-            return false;
-        };
+        let all = || self.tables_that(|it| it.kind != Kind::Input && self.is_hard_to_search(it));
+        self.tried.get_or_init(all).contains(&table)
+    }
+
+    fn tables_that(&self, test: impl Fn(&Table) -> bool) -> BTreeSet<TableId> {
+        self.tables.iter().filter(|it| test(it)).map(|it| it.id).collect()
+    }
+
+    fn is_hard_to_search(&self, table: &Table) -> bool {
         let read = self.reads_under([table]);
         let reads = |test: &dyn Fn(Role, &Table) -> bool| read.iter().any(|it| test(it.0, it.1));
         let written = read.iter().map(|it| it.1).chain([table]);

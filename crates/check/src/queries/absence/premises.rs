@@ -12,7 +12,7 @@ use super::super::changes::{SNAPSHOTS_FOR_ALL, superseded};
 use super::super::state::held_before;
 use super::history::{History, replaced_by, row_of};
 use super::sweep::Instant;
-use super::{is_given, senders, severed};
+use super::{SMALL_FLEET, is_given, senders, severed};
 use crate::{Scope, View};
 
 /// How many earlier values of one input are tried.
@@ -24,8 +24,8 @@ pub(crate) enum Premises {
     Given { rows: Vec<Tuple>, changes: Vec<Arc<LastChange>>, unsearched: Option<Time> },
     Believed {
         rows: Vec<Tuple>,
-        /// Each peer that could have sent one, with the keys as that peer has them.
-        senders: Vec<(NodeId, Pattern)>,
+        /// Each peer that could have sent one.
+        senders: Vec<NodeId>,
         /// Those that went in a reset, and have not come back.
         dropped: Vec<Tuple>,
     },
@@ -95,21 +95,47 @@ impl Premises {
     pub(super) fn without_severed(mut self, view: &View, scope: &Scope) -> Read<Self> {
         if let Self::Believed { senders, .. } = &mut self {
             for sender in std::mem::take(senders) {
-                let is_up =
-                    severed::dropped(view, scope, sender.0)?.is_none_or(|it| it.0.is_empty());
+                let is_up = severed::dropped(view, scope, sender)?.is_none_or(|it| it.0.is_empty());
                 senders.extend(is_up.then_some(sender));
             }
         }
         Ok(self)
     }
 
-    /// The keys that these depend on, each with its node.
-    pub fn sources(&self, node: NodeId) -> Vec<(NodeId, Pattern)> {
+    /// What these `keys` depend on, each with its node. Of the senders, only those that `count`.
+    pub fn sources(
+        &self,
+        (node, keys): (NodeId, &Pattern),
+        count: impl Fn(NodeId) -> bool,
+    ) -> Vec<(NodeId, Pattern)> {
         match self {
             Self::Given { .. } => Vec::new(),
-            Self::Believed { senders, .. } => senders.clone(),
+            Self::Believed { senders, .. } => {
+                let sends = |&peer: &NodeId| (peer, keys.with_peer(peer).mirrored(node));
+                senders.iter().filter(|&&peer| count(peer)).map(sends).collect()
+            }
             Self::Derived(read) => read.iter().map(|keys| (node, keys.clone())).collect(),
         }
+    }
+
+    /// What trials are likely to read next. They seldom ask all of a large fleet for what any node may send. They do
+    /// make a choice that is open, and the rules then go further than they have so far.
+    pub(super) fn likely_next(&self, view: &View, keys: &Pattern) -> Vec<(NodeId, Pattern)> {
+        let (node, program) = (view.node(), view.cluster.latest_program());
+        let mut next = self.sources((node, keys), |peer| match self {
+            Self::Believed { rows, senders, .. } if senders.len() > SMALL_FLEET => {
+                rows.iter().any(|it| it.peer() == peer)
+            }
+            _ => true,
+        });
+        let further = match self {
+            Self::Given { rows, .. } if rows.is_empty() => program.read_for(node, keys),
+            Self::Derived(_) => program.read_for(node, keys),
+            _ => Vec::new(),
+        };
+        let is_local = |it: &Pattern| it.is_exact() && !it.is_message();
+        next.extend(further.into_iter().filter(is_local).map(|it| (node, it)));
+        next
     }
 }
 

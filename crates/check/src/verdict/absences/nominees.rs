@@ -64,7 +64,7 @@ enum Undo<'n> {
     Readmit(NodeId),
 }
 
-/// What [`Nominating::try_all`] leaves: the links, the paths, the work, and whether it is done.
+/// What some trials leave: the links, the paths, the work, and their result.
 type Nominated = (Vec<Link>, Vec<(NodeId, Pattern)>, u64, bool);
 
 struct Nominating<'w> {
@@ -126,10 +126,11 @@ impl<'w> Graph<'w> {
         let is_silent = |sender| {
             found.is_unheard && fleet.unknown().any(|it| it.0 == sender && roster.is_active(sender))
         };
-        let severed = fleet.severed().filter(|&(_, sender)| !is_silent(sender));
-        let excluded = roster.members().map(|it| it.0).filter(|&it| !roster.is_active(it));
-        let undoings = undoings.chain(severed.map(Undo::Mend)).chain(excluded.map(Undo::Readmit));
-        let is_done = trials.try_once(undoings.collect(), self.cluster);
+        let is_tried = |it: &Undo| !matches!(*it, Undo::Mend((_, sender)) if is_silent(sender));
+        let undoings =
+            undoings.chain(Undo::of_links(&fleet, roster).filter(is_tried)).collect_vec();
+        let try_all = |it: &mut Nominating| it.try_all(undoings.clone()).is_some();
+        let is_done = trials.once("nominees", &undoings, self.cluster, try_all);
         self.spend(node, self.verifier.max_tried - trials.work_left as usize);
         trials.paths.extend(unnoted);
         let is_hopeless = trials.links.is_empty() && trials.paths.is_empty() && !found.has_cure;
@@ -139,6 +140,35 @@ impl<'w> Graph<'w> {
             None => Nominees::Links(trials.links, trials.paths),
         };
         Some((nominees, cut_off))
+    }
+
+    /// Whether the fleet's inputs give a match, as they are or with any one change undone. None while a finding is
+    /// wanted.
+    pub(super) fn has_single_cure(
+        &mut self,
+        roster: &'w Roster,
+        node: NodeId,
+        asked: &Pattern,
+    ) -> Option<bool> {
+        let program = &**self.cluster.program(roster.version)?;
+        let (fleet, mut model) =
+            self.load_fleet(roster, asked).filter(|_| self.wanted.is_empty())?;
+        let mut work_left = self.verifier.max_tried as u64;
+        if model.settle(&mut work_left).is_err() {
+            return Some(true);
+        }
+        let (base, asked, (links, paths)) = (model.checkpoint(), asked.clone(), Default::default());
+        let mut trials = Nominating { model, base, program, node, asked, work_left, links, paths };
+        let undo = |noted| Undo::of(noted, program, roster).or_else(|| Undo::of_new(noted));
+        let undoings =
+            fleet.changes(program).filter_map(undo).chain(Undo::of_links(&fleet, roster));
+        let undoings = undoings.collect_vec();
+        let is_cured = trials.once("single cure", &undoings, self.cluster, |it| {
+            let mut cures = [&[][..]].into_iter().chain(undoings.chunks(1));
+            cures.any(|undo| it.cures(undo) != Some(false))
+        });
+        self.spend(node, self.verifier.max_tried - trials.work_left as usize);
+        Some(is_cured)
     }
 
     /// Where the inputs give what the logs lack, a liar or a message in flight holds it up. Nominates its
@@ -236,6 +266,18 @@ impl<'n> Undo<'n> {
         }
     }
 
+    /// For an input that had no value before.
+    fn of_new(Noted { node, what, .. }: &'n Noted) -> Option<Self> {
+        let Note::Input { tuple, present: true, before: None } = what else { return None };
+        Some(Self::Take(*node, tuple))
+    }
+
+    /// For each link that has been reset, and each node that is excluded.
+    fn of_links(fleet: &Fleet, roster: &Roster) -> impl Iterator<Item = Self> {
+        let excluded = roster.members().map(|it| it.0).filter(|&it| !roster.is_active(it));
+        fleet.severed().map(Self::Mend).chain(excluded.map(Self::Readmit))
+    }
+
     fn node(self) -> NodeId {
         match self {
             Self::Give(node, _)
@@ -247,14 +289,20 @@ impl<'n> Undo<'n> {
 }
 
 impl Nominating<'_> {
-    /// As [`Self::try_all`], which each try at the verdict comes to. That reads nothing but the model.
-    fn try_once(&mut self, undoings: Vec<Undo>, cluster: &Cluster) -> bool {
-        let Some(state) = self.model.fingerprint() else { return self.try_all(undoings).is_some() };
+    /// Runs trials that each try at the verdict comes to. They must read nothing but the model and the `undoings`.
+    fn once(
+        &mut self,
+        name: &str,
+        undoings: &[Undo],
+        cluster: &Cluster,
+        run: impl FnOnce(&mut Self) -> bool,
+    ) -> bool {
+        let Some(state) = self.model.fingerprint() else { return run(self) };
         let asked = (self.node, &self.asked, &self.links, self.work_left, &undoings);
         let rules = (cluster.roster().version, std::ptr::from_ref(self.program).addr());
-        let key = Hash::of_value("nominees", &(state, rules, asked));
+        let key = Hash::of_value("nominees", &(name, state, rules, asked));
         let found = cluster.memo().get::<Nominated>(key).unwrap_or_else(|| {
-            let is_done = self.try_all(undoings).is_some();
+            let is_done = run(self);
             let bytes = size_of_val(&self.links[..]) + 2 * size_of_val(&self.paths[..]);
             let found = (self.links.clone(), self.paths.clone(), self.work_left, is_done);
             cluster.memo().keep(key, found, bytes)

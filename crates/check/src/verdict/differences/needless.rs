@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use super::Causes;
 use crate::queries::{Burst, FEW_VALUES};
-use crate::verdict::graph::Graph;
+use crate::verdict::graph::{Graph, Trust};
 
 impl<'w> Graph<'w> {
     /// None if the burst has to be searched. `ends` are the vertices of its last and first change.
@@ -24,6 +24,9 @@ impl<'w> Graph<'w> {
         {
             return self.lawful_runs().map(|_| Causes { is_put_off: true, ..Causes::default() });
         }
+        if self.is_kept_after_its_cause(burst, ends, &trails) {
+            return Some(Causes::default());
+        }
         let net = self.trails.bursts?.net_change.as_deref().filter(|net| net.last == burst.last)?;
         let is_flap = burst.before == burst.after && burst.changes > FEW_VALUES as u64;
         let is_reset =
@@ -36,6 +39,26 @@ impl<'w> Graph<'w> {
         } else {
             None
         }
+    }
+
+    /// Whether a hunt has left a dead value that a liar keeps, and the one input on its `trails` would have left
+    /// none. Trials that end as the asked node did would have to follow the liar's dead paths, hop by hop.
+    fn is_kept_after_its_cause(
+        &mut self,
+        burst: &'w Burst,
+        ends: &[usize],
+        trails: &[Vec<usize>],
+    ) -> bool {
+        let cause = trails.iter().map(|trail| self.direct_cause(trail)).all_equal_value();
+        let is_kept = !self.trails.dead_ends.is_empty()
+            && self.upstream.values().any(|it| matches!(it, Trust::Faulty(_)));
+        is_kept
+            && matches!(cause, Ok(Some(at)) if self.is_event(at))
+            && trails.iter().all(|trail| self.first_doubt(trail).is_none())
+            && match self.lawful_run(burst, ends) {
+                Some(mut run) => run.ends_with_none && run.is_explained_by(&[]),
+                None => !self.wanted.is_empty() || self.gaps.iter().any(|gap| gap.retry()),
+            }
     }
 
     /// For a burst that never rested. What lasted is left to the net change. If nothing did, it is enough

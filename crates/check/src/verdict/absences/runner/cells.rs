@@ -82,13 +82,12 @@ impl<'g, 'w> Runner<'g, 'w> {
         self.unread.extend(program.is_none().then_some(node));
         self.model.set_rules(node, program.filter(|_| !self.unread.contains(&node)));
         self.cells[at].premises = premises;
-        let mut sources = premises?.sources(node);
-        sources.retain(|(peer, read)| match premises {
-            Some(Premises::Believed { rows, .. }) => {
-                self.is_within(*peer) && self.listens(*peer, &keys, rows)
-            }
-            _ => at > 0 || self.staying().is_none_or(|it| !it.contains_key(read)),
-        });
+        let speakers = self.speakers(&keys, premises?);
+        let is_asked = |peer| speakers.as_ref().is_none_or(|it| it.contains(&peer));
+        let mut sources = premises?.sources((node, &keys), |it| is_asked(it) && self.is_within(it));
+        if let Some(staying) = self.staying().filter(|_| at == 0) {
+            sources.retain(|(_, read)| !staying.contains_key(read));
+        }
         self.cells[at].reads = sources.iter().map(|(node, keys)| self.cell(*node, keys)).collect();
         match premises? {
             Premises::Given { rows, unsearched, .. } => {
@@ -103,6 +102,7 @@ impl<'g, 'w> Runner<'g, 'w> {
                 let heard: HashSet<_> = sources.iter().map(|it| it.0).collect();
                 let heard = |peer| heard.contains(&peer) || rows.iter().any(|it| it.peer() == peer);
                 let members = self.graph.cluster.roster().members().map(|(peer, _)| peer);
+                let members = members.take_while(|_| self.keeps_resets);
                 let peers = keys.peer().map_or_else(|| members.collect(), |peer| vec![peer]);
                 for peer in peers.into_iter().filter(|&peer| !heard(peer) && self.keeps_resets) {
                     self.model.set_session(node, peer, false);

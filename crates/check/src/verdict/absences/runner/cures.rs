@@ -12,7 +12,7 @@ use itertools::Itertools;
 use super::super::nominees::Link;
 use super::{Edit, Runner, Stop};
 use crate::WhyNotQuery;
-use crate::queries::{SMALL_FLEET, WhyNotFinding};
+use crate::queries::{Premises, SMALL_FLEET, WhyNotFinding};
 use crate::verdict::graph::Graph;
 
 /// If the rules for the asked tuple read more rows than this, those that they have derived are taken to stay.
@@ -245,13 +245,15 @@ impl<'g, 'w> Runner<'g, 'w> {
         Some(&self.testing.as_ref()?.staying).filter(|it| !it.is_empty())
     }
 
-    /// Whether a peer is asked for some of a node's beliefs, of which it has these `rows`.
-    pub(super) fn listens(&self, peer: NodeId, keys: &Pattern, rows: &[Tuple]) -> bool {
+    /// The peers that are asked for some of a node's beliefs, unless all are.
+    pub(super) fn speakers(&self, keys: &Pattern, premises: &Premises) -> Option<Vec<NodeId>> {
+        let Premises::Believed { rows, .. } = premises else { return None };
         let is_large = self.graph.cluster.roster().members().nth(SMALL_FLEET).is_some();
-        self.testing
+        let testing = self
+            .testing
             .as_ref()
-            .filter(|_| is_large && keys.peer().is_none() && self.is_plain())
-            .is_none_or(|it| it.speakers.contains(&peer) || rows.iter().any(|it| it.peer() == peer))
+            .filter(|_| is_large && keys.peer().is_none() && self.is_plain())?;
+        Some(testing.speakers.iter().copied().chain(rows.iter().map(Tuple::peer)).collect())
     }
 
     /// Takes down those of a node's links that it has reset.

@@ -46,6 +46,8 @@ pub(in crate::verdict) struct Tests<'w> {
     pub old_rules: Option<&'w Program>,
     /// For some keys in a large fleet, the shared notes and their own, as they have been held against the logs.
     pub notes: HashMap<Pattern, [Arc<FleetNotes>; 2]>,
+    /// The prefixes of an address that the search has left out.
+    pub idle_prefixes: Vec<Pattern>,
     cures: Vec<Cure>,
 }
 
@@ -61,6 +63,9 @@ impl<'w> Graph<'w> {
     pub(in crate::verdict) fn test_cures(&mut self) -> Option<()> {
         let root = self.root.filter(|&it| matches!(self.vertices[it].body, Body::Absence))?;
         let is_last_try = self.wanted.is_empty() && self.put_aside.is_empty();
+        if !is_last_try && self.floods() {
+            self.ask_for_beliefs(root);
+        }
         is_last_try.then_some(())?;
         let causes = self.causes_to_test();
         causes.first()?;
@@ -137,7 +142,8 @@ impl<'w> Graph<'w> {
             return Some(vec![own]);
         };
         let outset = self.outset(node, asked)?;
-        let known = self.address(node, asked, outset)?.prefixes;
+        let mut known = self.address(node, asked, outset)?.prefixes;
+        known.retain(|it| !self.why_not.tests.idle_prefixes.contains(it));
         let mut prefixes = asked.covering();
         let is_needed = |it: &Pattern| known.contains(it) || *it == own;
         if prefixes.iter().any(is_needed) {
