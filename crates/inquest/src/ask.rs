@@ -161,6 +161,7 @@ async fn ask_nodes(
     json: bool,
 ) -> anyhow::Result<ExitCode> {
     let (began, asker) = (Instant::now(), Asker::open(dir)?);
+    asker.prepare();
     let typed = Typed::read(&asker, verb, query, &local_now()).await??;
 
     let bar = spinner()?;

@@ -114,6 +114,13 @@ impl Asker {
         self.0.seals.cluster()
     }
 
+    /// Begins to fetch what every question needs, while the first is still being read.
+    pub fn prepare(&self) {
+        let asker = self.clone();
+        self.walker().prepare(&self.cluster());
+        tokio::spawn(async move { asker.seal().await });
+    }
+
     /// The newest seal to be had. Getting it also brings [`Asker::cluster`] up to date.
     pub async fn seal(&self) -> Result<Certified, AskError> {
         self.0.seals.latest(self.client()).await.ok_or(AskError::NoSeal)

@@ -100,11 +100,8 @@ impl Remote {
         let (remote, outcome) = (self.clone(), attempt.outcome.clone());
         tokio::spawn(async move {
             let relayed = timeout(CONNECT_WAIT, remote.connect()).await.ok().flatten();
-            let asker = relayed.as_ref().map(|it| it.asker.clone());
+            relayed.iter().for_each(|it| it.asker.prepare());
             let _first = outcome.set((relayed.map(Arc::new), Instant::now()));
-            if let Some(asker) = asker {
-                let _a_question_reports_it = asker.seal().await;
-            }
         });
         attempt.clone()
     }

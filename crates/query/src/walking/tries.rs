@@ -22,13 +22,13 @@ pub(super) struct Tries {
     lane: Lane,
     /// Without its waits.
     longest: Duration,
-    /// Whether the known lies have been asked for.
-    pub has_prefetched: bool,
+    /// Whether there has been one since the question turned out large.
+    pub has_tried_large: bool,
 }
 
 impl Tries {
     pub fn new(fetcher: Fetcher, lane: Lane) -> Self {
-        Self { fetcher, lane, longest: Duration::ZERO, has_prefetched: false }
+        Self { fetcher, lane, longest: Duration::ZERO, has_tried_large: false }
     }
 
     pub async fn conclude(&mut self, walk: Walk) -> (Walk, Option<Verdict>) {
