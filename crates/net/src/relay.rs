@@ -5,6 +5,7 @@
 //!
 //! The connection carries the messages of [`wire`](crate::wire). Each starts with an [`Up`] or a [`Down`].
 
+mod lists;
 mod room;
 mod serve;
 mod tunnel;

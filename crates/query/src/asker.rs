@@ -15,7 +15,6 @@ use inquest_roster::{NodeId, Rosters, SecretKey, Time};
 use rand::seq::IndexedRandom;
 use tracing::{Instrument, debug, debug_span};
 
-use crate::allowance::Deadlines;
 use crate::leads::Leads;
 use crate::pinned::Pinned;
 use crate::seals::Seals;
@@ -94,7 +93,7 @@ impl Asker {
 
     /// Lets as many large questions run at once as a machine with this much memory has room and cores for.
     pub fn fitted_to(self, memory_bytes: usize) -> Self {
-        self.walker().budget().grow_to_fit(memory_bytes as u64, rayon::current_num_threads());
+        self.walker().budgets.grow_to_fit(memory_bytes as u64, rayon::current_num_threads());
         self
     }
 
@@ -244,15 +243,15 @@ impl Asker {
             newest.clone()
         };
         debug!(height = seal.height(), "sealed");
-        let deadlines = Deadlines::starting_now();
+        let budget = &mut walker.budgets.open(&question);
         let mut inquiry = walker
-            .walk(cluster.clone(), &seal, &question, deadlines, &mut watch, outlet.clone())
+            .walk(cluster.clone(), &seal, &question, budget, &mut watch, outlet.clone())
             .await;
         if inquiry.as_ref().is_ok_and(|it| pinned.release_for(&it.answer, &seal, &newest, &cluster))
-            && deadlines.allow_another_attempt()
+            && budget.allows_another_attempt()
         {
             drop(inquiry);
-            inquiry = walker.walk(cluster, &newest, &question, deadlines, &mut watch, outlet).await;
+            inquiry = walker.walk(cluster, &newest, &question, budget, &mut watch, outlet).await;
         }
         inquiry
     }

@@ -22,7 +22,7 @@ use tokio::sync::{RwLock, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 use tracing::debug;
 
-use crate::allowance::Allowance;
+use crate::budget::Allowance;
 use crate::lane::{Lane, Size};
 use crate::latency::{Pace, prompt};
 use crate::read::{Served, read, read_blocks};

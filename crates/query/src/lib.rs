@@ -3,9 +3,9 @@
 //! An [`Asker`] fetches what `inquest_check` requests, from many nodes at once. Nothing here
 //! decides what is true.
 
-mod allowance;
 mod asker;
 mod audit;
+mod budget;
 mod cache;
 mod changes;
 mod conflicts;
@@ -24,7 +24,6 @@ mod last_seen;
 mod latency;
 mod leads;
 mod liveness;
-mod memory;
 mod notes;
 mod own_reports;
 mod pinned;

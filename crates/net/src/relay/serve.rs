@@ -11,7 +11,9 @@ use inquest_roster::{NodeId, decode, encode};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
+use super::lists::{List, Lists};
 use super::room::{Room, SharedRoom, Taken};
 use super::{ADVICE_EVERY, CONTROL, Down, Outcome, Up, converse, message, split};
 use crate::calls::lane_for;
@@ -47,6 +49,7 @@ pub struct Relay {
     client: Client,
     wire: Wire,
     room: SharedRoom,
+    lists: Arc<Lists>,
 }
 
 struct Connection<H> {
@@ -54,6 +57,7 @@ struct Connection<H> {
     host: H,
     outbox: Outbox,
     room: Room,
+    lists: Arc<Lists>,
     waiting: Mutex<HashMap<Awaited, AbortHandle>>,
 }
 
@@ -74,7 +78,7 @@ struct Charged {
 
 impl Relay {
     pub fn new(client: Client) -> Self {
-        Self { client, wire: Wire::default(), room: SharedRoom::default() }
+        Self { client, wire: Wire::default(), room: SharedRoom::default(), lists: Arc::default() }
     }
 
     /// Serves one client, until it hangs up, breaks the protocol or reads too little.
@@ -84,6 +88,7 @@ impl Relay {
             host,
             outbox: Outbox::default(),
             room: Room::within(self.room.clone()),
+            lists: self.lists.clone(),
             waiting: Mutex::default(),
         }));
         let advise = async {
@@ -140,22 +145,27 @@ impl<H: Host> Connection<H> {
             return Err(Refusal::Invalid("the gateway's roster has no such node".into()));
         }
         // Nearly all requests are reads of pages. Those are not decoded, and may be of a later release.
-        let mut log = Request::log_to_read(&request);
+        let (mut log, mut list) = (Request::log_to_read(&request), None);
         if log.is_none() {
             let request: Request = decode(&request).map_err(|_| Refusal::unreadable())?;
             if !request.only_reads() {
                 return Err(Refusal::Invalid("a gateway passes on only what reads".into()));
-            } else if let Some(response) = self.host.at_hand(&request) {
+            }
+            (log, list) = (request.log(), List::asked_by(&request, node));
+            if let Some(response) = self.host.at_hand(&request).or_else(|| self.lists.get(list?)) {
                 self.reply(number, &response, can_wait, None);
                 return Ok(());
             }
-            log = request.log();
         }
         let (connection, room) =
             (self.clone(), self.room.take(request.len()).ok_or(Refusal::Busy)?);
         self.wait_for(Awaited::Reply(number), async move {
+            let list = list.map(|list| (list, Instant::now()));
             let reply = connection.client.pass_on(node, request, can_wait).await;
             drop(room);
+            if let (Some((list, asked)), Ok(reply)) = (list, &reply) {
+                connection.lists.keep(list, asked, reply);
+            }
             match reply {
                 Ok(reply) => connection.reply(number, &reply, can_wait, log),
                 Err(CallError::Refused(refusal)) => connection.refuse(number, refusal),

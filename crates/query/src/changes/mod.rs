@@ -28,7 +28,6 @@ use jiff::Zoned;
 use tokio::time::{Instant, timeout_at};
 
 pub use self::report::{ChangedKey, ChangedTuple, Changes};
-use crate::allowance::Deadlines;
 use crate::dating::read_in_cluster_time;
 use crate::{AskError, Asker, BadQuery, Query, Source, default_start, spelling};
 
@@ -268,13 +267,9 @@ impl Asker {
     /// The fleet of a window, with a gap for each log that lacks a part of it.
     pub(crate) async fn members(&self, seal: &Certified, scope: Scope) -> Result<Answer, AskError> {
         let scope = Scope { lookback_ms: 0, ..scope };
-        let (members, deadlines) =
-            (Question { subject: Subject::Members, scope }, Deadlines::starting_now());
-        Ok(self
-            .walker()
-            .walk(self.cluster(), seal, &members, deadlines, &mut |_| {}, None)
-            .await?
-            .answer)
+        let (members, walker) = (Question { subject: Subject::Members, scope }, self.walker());
+        let budget = &mut walker.budgets.open(&members);
+        Ok(walker.walk(self.cluster(), seal, &members, budget, &mut |_| {}, None).await?.answer)
     }
 }
 

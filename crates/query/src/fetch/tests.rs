@@ -14,7 +14,7 @@ use inquest_roster::{
 use tokio::net::TcpListener;
 
 use super::*;
-use crate::allowance::Deadlines;
+use crate::budget::Deadlines;
 use crate::scripted;
 
 const NODES: u8 = 4;

@@ -10,7 +10,6 @@ use inquest_roster::{Format, Incarnation, Rosters, Signer, Time, decode};
 use inquest_seal::{Conflict, Halt, Sealing};
 
 use super::*;
-use crate::allowance::Deadlines;
 use crate::scripted::{OPERATOR, found, key, serve};
 use crate::walking::Walker;
 
@@ -135,7 +134,7 @@ async fn members(
     };
     let cluster = Arc::new(Cluster::new(rosters).unwrap());
     walker
-        .walk(cluster, &seal, &question, Deadlines::starting_now(), &mut |_| {}, None)
+        .walk(cluster, &seal, &question, &mut walker.budgets.open(&question), &mut |_| {}, None)
         .await
         .unwrap()
         .answer

@@ -33,7 +33,7 @@ const PER_FINDING: u64 = 1 << 10;
 /// About the least that lies behind one of a job's messages.
 const PER_SEND: u64 = 96 << 10;
 
-pub(crate) struct Budget {
+pub(crate) struct Memory {
     /// Each permit of a pool is a MiB.
     ordinary: Arc<Semaphore>,
     spare: Arc<Semaphore>,
@@ -74,7 +74,7 @@ pub(crate) fn is_large(held: u64) -> bool {
     held > ORDINARY_BYTES
 }
 
-impl Default for Budget {
+impl Default for Memory {
     fn default() -> Self {
         let pool = |(bytes, _)| Arc::new(Semaphore::new((bytes / MIB) as usize));
         let classes = CLASSES.map(|(_, slots)| (Semaphore::new(slots).into(), (slots > 0).into()));
@@ -82,7 +82,7 @@ impl Default for Budget {
     }
 }
 
-impl Budget {
+impl Memory {
     /// Call this at most once.
     pub fn grow_to_fit(&self, memory_bytes: u64, cores: usize) {
         for (pool, (least, part)) in [(&self.ordinary, ORDINARY_POOL), (&self.spare, SPARE_POOL)] {
@@ -161,22 +161,22 @@ mod tests {
 
     const MAX_WAIT: Duration = Duration::from_secs(50);
 
-    fn grown(budget: &Budget, held: u64, is_large: bool) -> Result<Share, usize> {
+    fn grown(memory: &Memory, held: u64, is_large: bool) -> Result<Share, usize> {
         let mut share = Share::default();
-        budget.try_grow(&mut share, held, is_large).map(|()| share)
+        memory.try_grow(&mut share, held, is_large).map(|()| share)
     }
 
-    fn fill(budget: &Budget, held: u64, is_large: bool) -> Vec<Share> {
-        std::iter::from_fn(|| grown(budget, held, is_large).ok()).collect()
+    fn fill(memory: &Memory, held: u64, is_large: bool) -> Vec<Share> {
+        std::iter::from_fn(|| grown(memory, held, is_large).ok()).collect()
     }
 
-    fn free_slots(budget: &Budget) -> [usize; 4] {
-        budget.classes.each_ref().map(|(slots, _)| slots.available_permits())
+    fn free_slots(memory: &Memory) -> [usize; 4] {
+        memory.classes.each_ref().map(|(slots, _)| slots.available_permits())
     }
 
     #[test]
     fn a_growing_question_holds_one_share_at_a_time() {
-        let (budget, mut share) = (Budget::default(), Share::default());
+        let (memory, mut share) = (Memory::default(), Share::default());
         for (moved_mib, pooled_mib, slots) in [
             (1, 0, [4, 1, 0, 1]),
             (2, 25, [4, 1, 0, 1]),
@@ -187,19 +187,19 @@ mod tests {
             (300, 0, [4, 1, 0, 0]),
         ] {
             let held = held(moved_mib * MIB, 0, 0);
-            assert_eq!(budget.try_grow(&mut share, held, is_large(held)), Ok(()));
-            assert_eq!(3072 - budget.ordinary.available_permits(), pooled_mib);
-            assert_eq!((free_slots(&budget), share.is_large()), (slots, moved_mib > 16));
+            assert_eq!(memory.try_grow(&mut share, held, is_large(held)), Ok(()));
+            assert_eq!(3072 - memory.ordinary.available_permits(), pooled_mib);
+            assert_eq!((free_slots(&memory), share.is_large()), (slots, moved_mib > 16));
         }
     }
 
     #[test]
     fn only_a_very_wide_question_waits_before_it_has_read_much() {
-        let budget = Budget::default();
-        let running = fill(&budget, needed(MIB, 50_000), true);
+        let memory = Memory::default();
+        let running = fill(&memory, needed(MIB, 50_000), true);
         assert_eq!(running.len(), 4);
-        assert_eq!(grown(&budget, needed(MIB, 400), true).err(), Some(0));
-        assert!(grown(&budget, needed(MIB, 300), true).is_ok());
+        assert_eq!(grown(&memory, needed(MIB, 400), true).err(), Some(0));
+        assert!(grown(&memory, needed(MIB, 300), true).is_ok());
     }
 
     #[test]
@@ -211,48 +211,48 @@ mod tests {
             (32, 128, [8, 2, 1, 1]),
             (128, 128, [16, 8, 4, 1]),
         ] {
-            let budget = Budget::default();
-            budget.grow_to_fit(gib << 30, cores);
-            assert_eq!(free_slots(&budget), slots);
+            let memory = Memory::default();
+            memory.grow_to_fit(gib << 30, cores);
+            assert_eq!(free_slots(&memory), slots);
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn waits_for_slots_add_up_to_a_deadline() {
-        let (budget, last, started) = (Budget::default(), CLASSES.len() - 1, Instant::now());
-        let (other, deadline) = (grown(&budget, 5 << 30, true), started + MAX_WAIT);
+        let (memory, last, started) = (Memory::default(), CLASSES.len() - 1, Instant::now());
+        let (other, deadline) = (grown(&memory, 5 << 30, true), started + MAX_WAIT);
         let leaves = tokio::time::sleep(MAX_WAIT / 2).map(|()| drop(other));
-        let (first, ()) = tokio::join!(budget.take(last, deadline), leaves);
-        assert!(first.is_some() && budget.take(last, deadline).await.is_none());
+        let (first, ()) = tokio::join!(memory.take(last, deadline), leaves);
+        assert!(first.is_some() && memory.take(last, deadline).await.is_none());
         assert_eq!(started.elapsed(), MAX_WAIT);
     }
 
     #[tokio::test(start_paused = true)]
     async fn large_questions_stay_within_the_budget_and_leave_room_for_ordinary_ones() {
-        let budget = Budget::default();
-        let mut large = fill(&budget, 1 << 30, true);
-        large.extend(fill(&budget, SPARE_BYTES, true));
-        let ordinary = fill(&budget, 32 * MIB * 4 / 5 + 1, false);
+        let memory = Memory::default();
+        let mut large = fill(&memory, 1 << 30, true);
+        large.extend(fill(&memory, SPARE_BYTES, true));
+        let ordinary = fill(&memory, 32 * MIB * 4 / 5 + 1, false);
         assert_eq!(large.iter().chain(&ordinary).map(|it| it.bytes).sum::<u64>(), 8 << 30);
         assert!(ordinary.len() == 96 && !ordinary.iter().any(Share::is_large));
 
-        let class = grown(&budget, SPARE_BYTES, true).err().unwrap();
-        let mut waiting = Box::pin(budget.take(class, Instant::now() + MAX_WAIT));
+        let class = grown(&memory, SPARE_BYTES, true).err().unwrap();
+        let mut waiting = Box::pin(memory.take(class, Instant::now() + MAX_WAIT));
         assert!((&mut waiting).now_or_never().is_none());
         large.pop();
-        assert!(grown(&budget, 100 * MIB, true).is_err(), "the one that waited goes first");
+        assert!(grown(&memory, 100 * MIB, true).is_err(), "the one that waited goes first");
         assert!(waiting.now_or_never().flatten().is_some());
     }
 
     #[test]
     fn waiting_questions_keep_their_work_within_a_pool_of_their_own() {
-        let budget = Budget::default();
-        let mut shares = fill(&budget, ORDINARY_BYTES, false);
+        let memory = Memory::default();
+        let mut shares = fill(&memory, ORDINARY_BYTES, false);
         let (pooled, in_slots) = shares.split_at_mut(12);
-        let kept = pooled.iter_mut().map(|share| budget.try_keep(share, 300 * MIB));
+        let kept = pooled.iter_mut().map(|share| memory.try_keep(share, 300 * MIB));
         assert_eq!(kept.filter(|&is_kept| is_kept).count(), 3);
-        assert_eq!(budget.ordinary.available_permits(), 3072);
-        assert!(budget.try_keep(&mut in_slots[0], (512 + 124) * MIB));
-        assert!(!budget.try_keep(&mut in_slots[1], (512 + 1) * MIB));
+        assert_eq!(memory.ordinary.available_permits(), 3072);
+        assert!(memory.try_keep(&mut in_slots[0], (512 + 124) * MIB));
+        assert!(!memory.try_keep(&mut in_slots[1], (512 + 1) * MIB));
     }
 }
