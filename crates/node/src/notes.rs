@@ -1,4 +1,4 @@
-//! The fleet's recent notes, as a notary has seen them sealed.
+//! The fleet's recent notes, as a notary has seen them sealed before roster format 5.
 //!
 //! An asker gets them all from here in one request, even those of a node that hides its log. They are
 //! only copies: each is also in its node's log, and the seal has their hashes. So they are saved
@@ -42,6 +42,13 @@ impl KeptNotes {
                 .for_each(|page| _ = shelf.insert(node, Arc::new(page)));
         }
         Self { shelf, folder, unsaved: Mutex::new((Instant::now(), false)) }
+    }
+
+    /// For a node whose notaries have a log of the fleet's notes.
+    pub fn discard(folder: &Folder) {
+        if folder.list().is_ok_and(|names| names.iter().any(|name| name == FILE)) {
+            let _ = folder.remove(FILE);
+        }
     }
 
     pub fn keep(&self, pages: NewNotes) {

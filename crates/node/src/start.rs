@@ -98,6 +98,9 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
     let shelf = machines.shelf.clone();
     let log_end = shelf.log(me)?.head().map(|head| head.body.closed);
     let shifts = ShiftLog::open(folder.clone(), boot.id, log_end);
+    if cluster.rosters().has_format(sealed, inquest_roster::Format::Fifth) {
+        KeptNotes::discard(&folder);
+    }
     let notes = KeptNotes::open(folder.clone(), cluster.roster().nodes.len());
     let board = Arc::new(Board::new(me, cluster, sealed, shifts, notes));
     let faults = Faults::open(folder.subfolder("evidence")?)?;

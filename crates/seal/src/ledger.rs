@@ -41,7 +41,7 @@ pub(crate) struct Tip {
     pub tree: Tree,
     /// Has the version whose notaries sign the next seal.
     pub rosters: Rosters,
-    /// The pages that came with the seal, until they are handed on.
+    /// Before roster format 5: the pages that came with the seal, until they are handed on.
     pub notes: NewNotes,
     pub fleet_log: Option<FleetLog>,
 }
@@ -336,7 +336,7 @@ impl Tip {
             tree: table.tree(),
             table,
             peaks,
-            notes: pages,
+            notes: if fleet_log.is_some() { Vec::new() } else { pages },
             fleet_log,
             has_former_key: !all_listed,
         })

@@ -7,11 +7,12 @@ use inquest_check::seal::Row;
 use inquest_roster::{Format, NodeId};
 
 const OWNER: NodeId = NodeId(1);
+const FORMATS: [Format; 2] = [Format::Third, Format::LATEST];
 
 #[test]
-fn each_row_has_the_notes_of_its_head_and_each_notary_their_pages() {
-    for seed in seeds(4) {
-        let mut fleet = noting(Fleet::healthy(20, seed));
+fn each_row_has_the_notes_of_its_head_and_in_the_third_format_each_notary_their_pages() {
+    for (format, seed) in FORMATS.into_iter().flat_map(|it| seeds(4).map(move |seed| (it, seed))) {
+        let mut fleet = noting_in(format, 20, seed);
         fleet.run_until(10_000, all_are_in_step);
         let (since, leader) = (row(&fleet).notes.unwrap().since, fleet.leader());
         fleet.machine(leader).crash();
@@ -23,7 +24,8 @@ fn each_row_has_the_notes_of_its_head_and_each_notary_their_pages() {
         fleet.run(2_000);
         for notary in fleet.notaries().into_iter().filter(|&it| it != leader) {
             let kept = &fleet.machine(notary).notes_kept;
-            assert!(rows.iter().all(|it| kept.contains(&(it.head.signer, it.notes.unwrap().last))));
+            let has_page = |it: &Row| kept.contains(&(it.head.signer, it.notes.unwrap().last));
+            assert!(rows.iter().all(|it| has_page(it) == (format == Format::Third)));
         }
 
         fleet.machines.iter_mut().for_each(|machine| machine.crash());
@@ -54,9 +56,9 @@ fn notes_that_do_not_go_on_hold_up_no_head_and_start_again_after_a_minute() {
 
 #[test]
 fn a_leader_that_leaves_out_the_notes_is_replaced_before_any_are_lost() {
-    for (nodes, seed) in [7, 20, 60].into_iter().flat_map(|it| seeds(2).map(move |seed| (it, seed)))
-    {
-        let mut fleet = noting(Fleet::healthy(nodes, seed));
+    let sizes = [7, 20, 60].into_iter().flat_map(|it| seeds(2).map(move |seed| (it, seed)));
+    for ((nodes, seed), format) in sizes.flat_map(|it| FORMATS.map(|format| (it, format))) {
+        let mut fleet = noting_in(format, nodes, seed);
         fleet.run_until(10_000, all_are_in_step);
         let (since, liar) = (row(&fleet).notes.unwrap().since, fleet.leader());
         fleet.machine(liar).lie = Some(Lie::LeavesOutNotes);
@@ -154,6 +156,13 @@ fn no_notes_are_sealed_before_the_third_roster_format() {
     fleet.run(10_000);
     assert!(fleet.promises.height() > 3);
     assert!(fleet.promises.latest().table.rows().all(|row| row.notes.is_none()));
+}
+
+fn noting_in(format: Format, nodes: u16, seed: u64) -> Fleet {
+    let mut fleet = Fleet::in_format(format, nodes, seed, 0);
+    fleet.start_all();
+    fleet.run_until(5_000, Fleet::is_healthy);
+    noting(fleet)
 }
 
 fn noting(mut fleet: Fleet) -> Fleet {

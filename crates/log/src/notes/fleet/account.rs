@@ -173,6 +173,14 @@ impl Account {
         filed.bytes + if let Some(Latest::Unfiled(facts)) = &self.lag { facts.bytes } else { 0 }
     }
 
+    /// Whether its sums can be relied on.
+    pub fn is_sound(&self) -> bool {
+        let adds_up =
+            |it: &Facts| it.bytes == it.by_topic.iter().map(|it| cost(it.0, it.1)).sum::<usize>();
+        u32::try_from(self.debt_bytes).is_ok()
+            && !matches!(&self.lag, Some(Latest::Unfiled(facts)) if !adds_up(facts))
+    }
+
     pub fn lags(&self) -> bool {
         self.lag.is_some()
     }

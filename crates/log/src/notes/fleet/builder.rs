@@ -1,5 +1,6 @@
 //! Makes the next head of the log: a pure function of the last, and of the heads that a seal takes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use inquest_roster::{Hash, NodeId, Roster, Time};
@@ -77,24 +78,26 @@ impl Builder {
         }
     }
 
-    /// The builder that wrote `head`.
+    /// The builder that wrote `head`. Former notaries can sign any head, so none may lead to a panic.
     pub fn checked(head: PageRef, carried: &Carried) -> Read<Self> {
         let pages: PageSet = carried.trees.iter().flat_map(|tree| tree.iter().cloned()).collect();
-        let read = |top| Tree::read(&pages, top);
+        let mut seen = BTreeSet::new();
+        let mut read = |top| Tree::read(&pages, top, &mut seen);
         let head = read(head)?;
         let Head { times, snapshot, runs, contents, volume, accounts } = head.value(Part::Head)?;
         let mut builder = Self {
             times,
             head: Some(head),
-            snapshot: snapshot.map(read).transpose()?,
-            runs: runs.into_iter().map(read).collect::<Read<_>>()?,
+            snapshot: snapshot.map(&mut read).transpose()?,
+            runs: runs.into_iter().map(&mut read).collect::<Read<_>>()?,
             contents: contents.map(read).transpose()?,
             volume,
             accounts: carried.accounts.clone(),
             filed: Arc::default(),
         };
         builder.items()?;
-        if builder.hash_of_accounts() != accounts || builder.carried() != *carried {
+        let is_sound = builder.accounts.iter().flatten().all(Account::is_sound);
+        if !is_sound || builder.hash_of_accounts() != accounts || builder.carried() != *carried {
             return Err(MALFORMED);
         }
         let mut filed = vec![Facts::default(); builder.accounts.len()];

@@ -60,7 +60,8 @@ pub(super) fn append(items: &mut Vec<Item>, item: Item, out: &mut Writer) {
         && items[from].level() == items[items.len() - 1].level()
     {
         let full = items.split_off(from);
-        let (level, page) = (full[0].level() + 1, out.put(Part::Contents, &encode(&full)));
+        let (level, page) =
+            (full[0].level().saturating_add(1), out.put(Part::Contents, &encode(&full)));
         let below = Below::List { level, page };
         items.push(Item { start: full[0].start, end: full[FANOUT - 1].end, below });
     }

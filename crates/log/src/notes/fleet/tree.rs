@@ -1,5 +1,6 @@
 //! The log's pages, and a tree of them over sorted entries. A tree is never changed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use inquest_roster::short::Short;
@@ -102,10 +103,11 @@ impl Tree {
         Self { top, bytes: pages.iter().map(|page| page.bytes.len()).sum(), pages }
     }
 
-    /// Takes the whole tree from pages that need not be believed.
-    pub fn read(pages: &dyn Pages, top: PageRef) -> Read<Self> {
+    /// Takes the whole tree from pages that need not be believed. No page may be among those `seen`.
+    pub fn read(pages: &dyn Pages, top: PageRef, seen: &mut BTreeSet<PageId>) -> Read<Self> {
         let mut all = Vec::new();
         descend(pages, top, &[Short::default()], &mut |page| {
+            seen.insert(page.id()).then_some(()).ok_or(MALFORMED)?;
             all.push(Packed { id: page.id(), bytes: [&[0], page.content()].concat().into() });
             Ok(())
         })?;
