@@ -2,6 +2,7 @@
 //!
 //! Notaries only accept a head that extends the last, so any later seal gives the same past.
 
+mod abridged;
 mod certificate;
 mod cut_off;
 mod header;
@@ -21,6 +22,7 @@ use rayon::prelude::*;
 use serde::de::{Error, SeqAccess};
 use serde::{Deserialize, Serialize};
 
+pub use abridged::OtherRows;
 pub use certificate::{Certificate, Phase, Vote};
 pub use cut_off::CutOff;
 pub use header::Header;
@@ -45,6 +47,8 @@ pub struct Seal {
 #[derive(Clone, Debug)]
 pub struct Certified {
     seal: Arc<Seal>,
+    /// Set if the seal is [abridged](Seal::abridged): its rows, and all others in outline.
+    outlined: Option<Arc<Table>>,
     /// The nodes whose rows list a loss.
     with_losses: Arc<[NodeId]>,
     /// The same for cut-offs.
@@ -105,23 +109,17 @@ impl Seal {
     }
 
     pub fn certify(self, rosters: &Rosters) -> Result<Certified, Uncertified> {
-        self.certificate.verify(&self.header, Phase::Precommit, rosters)?;
-        let next = self.header.next_roster_version;
-        rosters.version(next).ok_or(Uncertified::UnknownVersion(next))?;
+        self.check_signatures(rosters)?;
         if self.table.tree().root() != self.header.table {
             return Err(Uncertified::Table);
         }
-        let those = |have: fn(&Row) -> bool| {
-            self.table.rows().filter(|row| have(row)).map(|row| row.head.signer).collect()
-        };
-        Ok(Certified {
-            with_losses: those(|row| !row.lost.is_empty()),
-            with_cut_offs: those(|row| !row.cut_off.is_empty()),
-            seal: Arc::new(self),
-            ends: Arc::default(),
-            signed: Arc::default(),
-            left_row: None,
-        })
+        Ok(Certified::new(self, None))
+    }
+
+    fn check_signatures(&self, rosters: &Rosters) -> Result<(), Uncertified> {
+        self.certificate.verify(&self.header, Phase::Precommit, rosters)?;
+        let next = self.header.next_roster_version;
+        rosters.version(next).map(drop).ok_or(Uncertified::UnknownVersion(next))
     }
 
     /// A seal over `rows`, signed by those of `signers` that are notaries. For tests and tools that
@@ -170,6 +168,31 @@ impl Seal {
 }
 
 impl Certified {
+    fn new(seal: Seal, outlined: Option<Arc<Table>>) -> Self {
+        let table = outlined.as_deref().unwrap_or(&seal.table);
+        let those = |have: fn(&Row) -> bool| {
+            table.rows().filter(|row| have(row)).map(|row| row.head.signer).collect()
+        };
+        Self {
+            with_losses: those(|row| !row.lost.is_empty()),
+            with_cut_offs: those(|row| !row.cut_off.is_empty()),
+            seal: Arc::new(seal),
+            outlined,
+            ends: Arc::default(),
+            signed: Arc::default(),
+            left_row: None,
+        }
+    }
+
+    fn table(&self) -> &Table {
+        self.outlined.as_deref().unwrap_or(&self.seal.table)
+    }
+
+    /// Whether it has every row, and so can serve any question.
+    pub fn is_whole(&self) -> bool {
+        self.outlined.is_none()
+    }
+
     /// The head of the notaries' log of the fleet's notes.
     pub fn fleet_notes(&self) -> Option<inquest_log::PageRef> {
         self.seal().header.notes()
@@ -193,7 +216,7 @@ impl Certified {
 
     pub fn row(&self, node: NodeId) -> Option<&Row> {
         let left = self.left_row.as_deref().filter(|row| row.head.signer == node);
-        left.or_else(|| self.seal.table.row(node))
+        left.or_else(|| self.table().row(node))
     }
 
     /// This seal as one question sees it, which reads a branch that the root key has noted in place of a row.
@@ -213,7 +236,7 @@ impl Certified {
 
     /// In order of node.
     pub fn rows(&self) -> impl Iterator<Item = &Row> {
-        self.seal.table.rows()
+        self.table().rows()
     }
 
     /// The nodes whose rows list a loss.
@@ -224,7 +247,7 @@ impl Certified {
     /// Since when a node was silent, if it was cut off at `time`. Past the horizon, that is not settled.
     pub fn cut_off_since(&self, node: NodeId, time: Time) -> Option<Time> {
         self.with_cut_offs.binary_search(&node).ok().filter(|_| time <= self.horizon())?;
-        Some(self.seal.table.row(node)?.cut_off.iter().find(|it| it.covers(time))?.after)
+        Some(self.table().row(node)?.cut_off.iter().find(|it| it.covers(time))?.after)
     }
 
     /// The same for all such nodes, in order.

@@ -170,9 +170,11 @@ impl Outlet for Outbox {
 }
 
 impl State {
-    /// A new seal goes at once, since the client has to check it and then fetch its notes.
+    /// A new seal that cannot be abridged goes at once, since the client has to check it and then fetch its notes.
     fn has_part(&self) -> bool {
-        let is_new = |blank: &Proof| !self.collected.seals.contains(&blank.seal.header.hash());
+        let is_new = |Proof { seal, .. }: &Proof| {
+            seal.header.summary.is_none() && !self.collected.seals.contains(&seal.header.hash())
+        };
         self.queued_bytes >= PART_BYTES[0] || self.blank.as_ref().is_some_and(is_new)
     }
 

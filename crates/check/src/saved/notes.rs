@@ -47,9 +47,9 @@ impl Proof {
         self.notes = notes;
     }
 
-    /// The same proof with its chains compressed, which no earlier release reads.
+    /// The same proof [abridged](Proof::abridged) or with its chains compressed, which no earlier release reads.
     pub(super) fn for_file(&self) -> Self {
-        let (mut proof, pages) = (self.clone(), self.chained_pages());
+        let (mut proof, pages) = (self.clone().abridged(), self.chained_pages());
         let pages = pages.or_else(|| self.logs.get(&NOTES).cloned()).unwrap_or_default();
         if let Ok(packed) = zstd::bulk::compress(&pages, ZSTD_LEVEL)
             && (packed.len()..=most_unpacked(&packed)).contains(&pages.len())

@@ -32,8 +32,9 @@ impl Checked {
         };
         let is_seal_sound = !*has_former_notaries || tells_no_more_of_its_seal(own, &new);
         let as_then = |answer: Answer| {
-            let Answer { seal, nearest, late, known_liars, .. } = Answer::clone(own);
-            Answer { seal, nearest, late, known_liars, ..answer }
+            let Answer { seal, nearest, late, known_liars, cut_off, silent_since, .. } =
+                Answer::clone(own);
+            Answer { seal, nearest, late, known_liars, cut_off, silent_since, ..answer }
         };
         let (mut then, saved) = (as_then(new.clone()), Arc::unwrap_or_clone(file.saved));
         let are_complete =
@@ -55,5 +56,6 @@ impl Checked {
 fn tells_no_more_of_its_seal(old: &Answer, new: &Answer) -> bool {
     old.seal.horizon <= new.seal.horizon
         && old.nearest.iter().all(|it| new.nearest.contains(it))
+        && old.silent_since.iter().all(|(node, since)| new.silent_since.get(node) == Some(since))
         && old.late.iter().all(|it| new.late.contains(it))
 }

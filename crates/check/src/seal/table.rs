@@ -85,6 +85,23 @@ impl Tree {
         (0..DEPTH).map(|depth| at(&self.levels[depth], (node.index() >> depth) ^ 1)).collect()
     }
 
+    /// The hashes that it takes to work out the root from the `kept` rows, level by level from the leaves.
+    pub(super) fn siblings(&self, kept: &Table) -> Vec<Hash> {
+        let mut siblings = Vec::new();
+        climb(kept, |depth, index| {
+            siblings.push(at(&self.levels[depth], index));
+            siblings.last().copied()
+        });
+        siblings
+    }
+
+    /// Whether the tree with this root has the `kept` rows.
+    pub(super) fn proves(root: Hash, kept: &Table, siblings: &[Hash]) -> bool {
+        let mut siblings = siblings.iter().copied();
+        let top = climb(kept, |_, _| siblings.next());
+        top.is_some_and(|top| top.iter().all(|it| it.1 == root)) && siblings.next().is_none()
+    }
+
     pub(super) fn root_from(node: NodeId, row: Option<&Row>, path: &[Hash]) -> Option<Hash> {
         let path: &[Hash; DEPTH] = path.try_into().ok()?;
         let climb = |hash, (depth, &sibling): (usize, &Hash)| match (node.index() >> depth) & 1 {
@@ -93,6 +110,27 @@ impl Tree {
         };
         Some(path.iter().enumerate().fold(row.map(leaf).unwrap_or_default(), climb))
     }
+}
+
+/// The top level over some rows: the root, unless there are none. `sibling` gives the other hashes by
+/// their depth and index.
+fn climb(
+    rows: &Table,
+    mut sibling: impl FnMut(usize, usize) -> Option<Hash>,
+) -> Option<Vec<(usize, Hash)>> {
+    let mut level = Vec::from_iter(rows.rows().map(|row| (row.head.signer.index(), leaf(row))));
+    for depth in 0..DEPTH {
+        let join = |pair: &[(usize, Hash)]| {
+            let hash = match *pair {
+                [(_, left), (_, right)] => parent(left, right),
+                [(index, left)] if index % 2 == 0 => parent(left, sibling(depth, index + 1)?),
+                _ => parent(sibling(depth, pair[0].0 - 1)?, pair[0].1),
+            };
+            Some((pair[0].0 / 2, hash))
+        };
+        level = level.chunk_by(|a, b| a.0 / 2 == b.0 / 2).map(join).collect::<Option<_>>()?;
+    }
+    Some(level)
 }
 
 fn at(level: &[Hash], index: usize) -> Hash {

@@ -86,7 +86,7 @@ fn a_route_that_went_with_the_dead_node_has_a_gap_there() {
     let (mut stage, peers) = after_a_death(&[(0, LATE, 1), (LATE, 1, 1), (1, 2, 1)]);
     stage.cut_off(LATE);
     let mut questions = questions_at(&stage, 2);
-    questions.iter_mut().for_each(|it| it.scope.from = stage.head(LATE).body.closed);
+    questions[0].scope.from = stage.head(LATE).body.closed;
     for [first, second] in across_the_return(stage, &peers, &questions) {
         assert_eq!(first.missing.iter().map(|it| &it.node).dedup().collect_vec(), ["r-5"]);
         assert!(first.cut_off.is_empty() && second.is_clean(), "{second:#?}");
@@ -111,6 +111,33 @@ fn a_liar_that_plays_dead_is_a_gap_where_it_is_heard_and_verifies_nothing() {
     assert!(first.vertices.iter().all(|it| it.node != "r-5" || it.status != Status::Verified));
     assert!(second.is_clean() && second.cut_off.is_empty(), "{second:#?}");
     assert_eq!(causes(&second), ["r-5"]);
+}
+
+/// `r-1` learns the route while it still has a session with the dead node, and may have ignored its last offer.
+#[test]
+fn a_step_beside_a_death_is_checked_against_the_signed_batches() {
+    for (talks_on_s, ignores_offer) in [(0, false), (0, true), (8, false)] {
+        let mut stage = Stage::of(LARGE, STANDARD, &[(0, 1, 9), (1, LATE, 1)]);
+        stage.put(LATE, "originate(20.0.0.0/8)");
+        stage.wait(7);
+        stage.nodes[LATE].is_dead = true;
+        stage.cut_off(LATE);
+        stage.wait(talks_on_s);
+        if ignores_offer {
+            stage.put(LATE, ORIGIN);
+            let offer = stage.tell(LATE, 1);
+            stage.admit(1, &offer);
+        }
+        stage.nodes[LATE].conduct = Conduct::Paused(stage.now.plus_ms(600_000));
+        stage.put(0, ORIGIN);
+        stage.wait(1);
+        let subject = Subject::Event { node: id(1), position: stage.held(1, ROUTE) };
+        let question = stage.question(subject);
+        let [first, second] = across_the_return(stage, &[], &[question]).remove(0);
+        assert_eq!(first.complete, talks_on_s == 0, "{first:#?}");
+        assert_eq!(first.digest, second.digest);
+        assert_eq!([&first, &second].map(Answer::names_a_liar), [ignores_offer; 2]);
+    }
 }
 
 #[test]
@@ -161,11 +188,11 @@ fn after_a_death(links: &[(usize, usize, u32)]) -> (Stage, Vec<usize>) {
     stage.wait(7);
     stage.nodes[LATE].conduct = Conduct::Paused(stage.now.plus_ms(600_000));
     stage.nodes[LATE].is_dead = true;
-    stage.wait(5);
+    stage.wait(4);
     let ways = links.iter().flat_map(|&(one, other, _)| [(one, other), (other, one)]);
     let peers = ways.filter(|it| it.1 == LATE).map(|it| it.0).collect_vec();
     peers.iter().for_each(|&peer| stage.reset(peer, LATE));
-    stage.wait(15);
+    stage.wait(16);
     (stage, peers)
 }
 

@@ -45,6 +45,28 @@ fn a_send_that_was_altered_or_kept_back_is_faulty_at_its_sender() {
 }
 
 #[test]
+fn a_send_that_only_a_later_seal_disproves_has_its_own_evidence() {
+    let mut stage = Stage::new(&[(0, 1, 1), (0, 2, 1)]);
+    stage.put(0, ORIGINATE);
+    stage.flush(0);
+    for peer in [1, 2] {
+        let altered = stage.tuple(&format!("advert(r-0, {PREFIX}, 7, [r-0])"));
+        stage.nodes[0].outgoing[peer].as_mut().unwrap().1[0].tuple = altered;
+    }
+    stage.deliver(0, 1);
+    stage.close(1);
+    let pattern = Some(stage.pattern(ORIGINATE));
+    let question = stage.question(Subject::Effects { node: id(0), pattern });
+    let first = stage.walk(question.clone()).1;
+    stage.wait(1);
+    let second = stage.walk(question).1;
+    let faulty = |it: &Answer| it.vertices.iter().filter(|it| it.status == Status::Faulty).count();
+    assert!(faulty(&first.answer) < faulty(&second.answer));
+    assert_eq!(second.answer.named(), ["r-0 sent-otherwise"; 2]);
+    assert_eq!((first.evidence.len(), second.evidence.len()), (1, 2));
+}
+
+#[test]
 fn a_send_whose_receiver_is_out_of_reach_is_not_verified() {
     let mut stage = equivocation(|it, queue| dearer(it, queue));
     stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(1)).then_some(reply));

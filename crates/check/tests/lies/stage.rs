@@ -579,7 +579,7 @@ impl Stage {
     pub fn finish(&self, mut walk: Walk) -> (Walk, Verdict) {
         let verdict = walk.run(|source, request| self.reply(source, request));
         let fresh = Arc::new(Cluster::new(self.cluster.rosters().clone()).unwrap());
-        let offline = walk.proof().check(&fresh).unwrap().answer;
+        let offline = walk.proof().abridged().check(&fresh).unwrap().answer;
         assert_eq!(Answer { stats: verdict.answer.stats, ..offline }, verdict.answer);
         (walk, verdict)
     }

@@ -139,10 +139,12 @@ impl Remote {
         };
         let (then, seal) = certified.map_err(RemoteError::Rejected)?;
         proof.seal = seal.seal().clone();
-        let seals = &mut *self.seals.lock();
-        seals.retain(|other| other.seal().header != seal.seal().header);
-        seals.insert(0, seal.clone());
-        seals.truncate(KEPT_SEALS);
+        if seal.is_whole() {
+            let seals = &mut *self.seals.lock();
+            seals.retain(|other| other.seal().header != seal.seal().header);
+            seals.insert(0, seal.clone());
+            seals.truncate(KEPT_SEALS);
+        }
         Ok(Sealed { then: Arc::new(then), seal })
     }
 }

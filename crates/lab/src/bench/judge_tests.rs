@@ -101,6 +101,13 @@ fn a_liar_beside_the_trail_does_not_excuse_a_missing_cause() {
 }
 
 #[test]
+fn no_running_node_may_be_listed_as_cut_off() {
+    let listing = |node: &str| judged(|answer| answer.cut_off.push(node.into())).0;
+    assert!(matches!(listing("r-3"), Verdict::Wrong(_)));
+    assert_eq!(listing("r-2"), Verdict::Verified);
+}
+
+#[test]
 fn a_liar_beside_an_absence_does_not_excuse_a_missing_cause() {
     let program = Program::parse(ROUTING).unwrap();
     let pattern = program.pattern(program.table_named("route").unwrap().id, &[]).unwrap();

@@ -21,6 +21,15 @@ mod tests {
     }
 
     #[test]
+    fn both_formats_have_the_screens_line_about_a_node_that_was_cut_off() {
+        let silent_since = [("r-2".into(), "2027-01-05T03:19:44.209Z".into())].into();
+        let answer = Answer { cut_off: vec!["r-2".into()], silent_since, ..Answer::default() };
+        for export in [super::dot(&answer), super::prov(&answer).to_string()] {
+            assert!(export.contains("CUT OFF r-2: silent since 2027-01-05 03:19:44"), "{export}");
+        }
+    }
+
+    #[test]
     fn both_formats_keep_each_mark_on_its_vertex() {
         let time = "2027-01-05T03:19:44.209Z";
         let observed = |basis, guessed| json!({"logged": time, "basis": basis, "guessed": guessed});

@@ -559,6 +559,30 @@ mod tests {
     }
 
     #[test]
+    fn nodes_that_served_bad_pages_take_one_line_and_bear_on_nothing() {
+        let served = |node: usize| Accusation {
+            node: format!("r-{node}"),
+            kind: FaultKind::Lied,
+            offence: "false-reply".into(),
+            summary: format!("r-{node} served a page that is not in its log"),
+            statements: Vec::new(),
+            on_trigger_path: false,
+        };
+        let faults = (0..10).map(served).collect();
+        let mut answer = Answer { complete: true, faults, ..Answer::default() };
+        let text = Screen::new(&answer, TimeZone::UTC).verdict();
+        let named = text.lines().filter(|line| line.contains("r-")).collect_vec();
+        let [line] = named[..] else { panic!("{text}") };
+        assert!(line.starts_with("LIAR    r-0, r-1") && line.contains("r-7 and 2 more"), "{line}");
+        assert!(answer.is_clean() && answer.names_a_liar() && !answer.meets_a_liar());
+
+        answer.faults[3].offence = "fork".into();
+        assert!(!answer.is_clean() && answer.meets_a_liar());
+        (answer.faults[3], answer.question.node) = (served(3), Some("r-3".into()));
+        assert!(!answer.is_clean() && answer.meets_a_liar());
+    }
+
+    #[test]
     fn a_search_that_stopped_early_has_its_line() {
         let answer = Answer { limits: vec!["r-2 heard too much".into()], ..Answer::default() };
         let text = Screen::new(&answer, TimeZone::UTC).verdict();
