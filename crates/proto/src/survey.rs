@@ -44,7 +44,8 @@ pub fn inventory(
         let Some(tail) = store.tail() else { continue };
         while store.survey() {}
         let row = latest.as_ref().map(|(seal, tree)| seal.excerpt_from(tree, store.owner()));
-        let saved = LastRow::load(&store).excerpt.into_iter().chain(HeldRow::load(&store).excerpt);
+        let held = HeldRow::load(&store);
+        let saved = LastRow::load(&store).excerpt.into_iter().chain(held.all().cloned());
         let first = sealing.first_row.clone().filter(|it| it.node == store.owner());
         let rows = saved.chain(row.map(Arc::new)).chain(first).collect();
         let mut noted = noted_heads(&store, rosters);

@@ -85,6 +85,7 @@ struct State {
 const CLAIM_FILE: &str = "claim";
 const SCRUBBED_FILE: &str = "scrubbed";
 const HELD_ROW_FILE: &str = "held-row";
+const LOWER_ROWS_FILE: &str = "lower-rows";
 const LAST_ROW_FILE: &str = "last-row";
 
 impl LogStore {
@@ -199,6 +200,16 @@ impl LogStore {
     /// Saves the proof that a block of this copy is sealed.
     pub fn keep_held_row(&self, proof: &[u8]) -> io::Result<()> {
         self.0.folder.save(HELD_ROW_FILE, proof)
+    }
+
+    /// What was last passed to [`LogStore::keep_lower_rows`].
+    pub fn lower_rows(&self) -> io::Result<Option<Vec<u8>>> {
+        self.0.folder.load(LOWER_ROWS_FILE)
+    }
+
+    /// Saves the proofs that blocks below a gap in this copy are sealed.
+    pub fn keep_lower_rows(&self, proofs: &[u8]) -> io::Result<()> {
+        self.0.folder.save(LOWER_ROWS_FILE, proofs)
     }
 
     /// See [`Shelf::find_inherited`](crate::Shelf::find_inherited).

@@ -400,8 +400,8 @@ impl Witness {
             if shown.is_some() && !may_show {
                 return;
             }
-            let held =
-                self.replicas.get(&fetch.owner).and_then(Replica::held_row).filter(|_| may_show);
+            let replica = self.replicas.get(&fetch.owner).filter(|_| may_show);
+            let held = replica.and_then(|it| it.held_row(&fetch.head));
             out.extend(held.map(|it| WitnessOutput::Send(from, CopyMessage::Sealed(it))));
             out.push(WitnessOutput::Send(from, CopyMessage::Lacking(fetch, shown.map(Box::new))));
         }

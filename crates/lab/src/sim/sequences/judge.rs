@@ -20,11 +20,13 @@ const WRITE_STAYS: &str = "a write with a copy is answered";
 const ONE_HISTORY: &str = "with marks, no height is sealed twice";
 const SOUND_LOGS_ARE_WHOLE: &str = "with marks, a sound log gets no doubt";
 const DEFAULTS_SUFFICE: &str = "no write needs --trust-tail";
+const STALE_MS: u64 = 10_000;
 
 impl Site {
     /// Once a write's witnesses and notaries have all lost their disks, its seal may be gone. Only then may the
     /// operator have to vouch for a former key.
     pub(super) fn judge(&mut self) -> Result<(), Violation> {
+        self.await_the_present();
         let violation = match self.judge_owed(|_| true) {
             Err(violation) if violation.promise == WRITE_STAYS => violation,
             other => return other,
@@ -34,11 +36,18 @@ impl Site {
             return Err(violation);
         }
         self.follow_the_manual();
+        self.await_the_present();
         self.judge_owed(|_| true)?;
         witnessed.map_err(|it| match it.promise {
             WRITE_STAYS => Violation { promise: DEFAULTS_SUFFICE, ..it },
             _ => it,
         })
+    }
+
+    /// As a question about now does. An earlier horizon may lie in a loss that has ended since.
+    fn await_the_present(&mut self) {
+        let now = self.world.now;
+        self.wait(STALE_MS, |site| site.seal().is_some_and(|seal| seal.horizon() >= now));
     }
 
     /// `is_owed` picks among the writes under former keys.
@@ -52,7 +61,7 @@ impl Site {
         let complaints = [self.complaints(), history.stalls.clone()].concat();
         demand(complaints.is_empty(), SETTLES, || complaints.join("; "))?;
         let horizon = self.seal().map_or(Time(0), |seal| seal.horizon());
-        demand(self.world.now.ms_since(horizon) <= 10_000, SETTLES, || "STALE".into())?;
+        demand(self.world.now.ms_since(horizon) <= STALE_MS, SETTLES, || "STALE".into())?;
         (0..self.writes.len()).try_for_each(|index| self.judge_write(index, is_owed))
     }
 

@@ -3,14 +3,13 @@
 //! Only the owner can tell what is abandoned, and it may be down or be rolled back again. So it is
 //! shown them ever more seldom, for as long as they are kept.
 
-use std::sync::Arc;
-
 use inquest_check::seal::Excerpt;
 use inquest_log::Head;
 use inquest_roster::{Signed, Time};
 use inquest_store::LogStore;
 
 use super::Context;
+use super::held_row::HeldRow;
 use crate::copies::CopyMessage;
 use crate::copies::branches::{ends_below_gaps, noted_heads};
 
@@ -38,7 +37,7 @@ impl Strays {
         &mut self,
         store: &LogStore,
         is_extending: bool,
-        held: Option<&Arc<Excerpt>>,
+        held: &HeldRow,
         context: &mut Context,
     ) {
         if self.aside.0 != store.count_aside() {
@@ -61,15 +60,15 @@ impl Strays {
             }
             heads.extend(self.noted.1.iter().rev().take(MAX_SHOWN).cloned());
         }
-        let held = held.filter(|it| has_former_key && is_cut_off(it, store));
+        let held = Vec::from_iter(held.all().filter(|it| has_former_key && is_cut_off(it, store)));
         let heads = (rosters.era_of(version), heads);
         if heads != self.shown {
             (self.shown, self.pause_ms) = (heads, FIRST_PAUSE_MS);
         } else if context.now >= self.next_showing {
-            self.pause_ms = (2 * self.pause_ms).min(if held.is_some() {
-                MAX_PAUSE_MS / 4
-            } else {
+            self.pause_ms = (2 * self.pause_ms).min(if held.is_empty() {
                 MAX_PAUSE_MS
+            } else {
+                MAX_PAUSE_MS / 4
             });
         } else {
             return;
@@ -78,7 +77,7 @@ impl Strays {
         for head in &self.shown.1 {
             context.send(store.owner(), CopyMessage::Stray(head.clone()));
         }
-        if let Some(held) = held {
+        for held in held {
             context.send(store.owner(), CopyMessage::SealedStray(held.clone()));
         }
     }
