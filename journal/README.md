@@ -13,6 +13,7 @@ A patch beside an entry has the code that it discusses.
 - [A judge for causes under random rules](judge-of-random-rules.md)
 - [The last finds of the judge of random rules](last-finds-of-the-judge.md)
 - [Whole kinds of wrong causes](whole-kinds-of-wrong-causes.md)
+- [The listed wrong answers, by kind](the-listed-wrong-answers.md)
 - [The logs overrule the notes](logs-overrule-the-notes.md)
 - [Older saved answers keep their own excuses](no-general-excuse-for-older-proofs.md)
 - [A log says when its node was away](a-log-says-when-its-node-was-away.md)

@@ -9,7 +9,7 @@ use itertools::Itertools;
 
 use super::graph::{Graph, Trust};
 use super::trails::Trail;
-use crate::queries::{Burst, Course, Period, RACE_MS, Span, TrailFinding, Transition};
+use crate::queries::{Burst, Course, Period, QUIET_MS, RACE_MS, Span, TrailFinding, Transition};
 use crate::view::message_in;
 use crate::{LogQuery, Subject, TrailQuery};
 
@@ -88,15 +88,18 @@ impl<'w> Graph<'w> {
             first.last() == Some(at) && !last.contains(at) && self.first_doubt(first).is_none()
         };
         let reset = self.direct_cause(first).filter(is_idle)?;
-        self.was_mended(change, reset)?.then_some(reset)
+        self.was_mended(change, reset, change.to)?.then_some(reset)
     }
 
-    /// The same for the reset that set off its last change, if no application can have acted on that.
+    /// The same for the reset that set off its last change, if no application can have acted on that. Unless trials have
+    /// shown that it mattered, it may have been mended just afterwards.
     pub fn mended_reset(&mut self, change: &Transition, trail: &[usize]) -> Option<usize> {
         let reset = self.direct_cause(trail).filter(|at| trail.last() == Some(at))?;
         let is_plain = matches!(self.step_at(reset)?.record.entry, Entry::Reset { .. })
             && self.first_doubt(trail).is_none();
-        (is_plain && self.was_mended(change, reset) == Some(true)).then_some(reset)
+        let has_passed = self.trails.tests.has_passed(self.place_of(reset)?);
+        let by = change.to.plus_ms(if has_passed { 0 } else { QUIET_MS });
+        (is_plain && self.was_mended(change, reset, by) == Some(true)).then_some(reset)
     }
 
     /// The input at which a window's net change began, if that was undone before the change was over. While a key
@@ -113,12 +116,15 @@ impl<'w> Graph<'w> {
         (is_plain && self.was_undone_by(input, change.to) == Some(true)).then_some(input)
     }
 
-    /// For the vertex of a reset or a new session: whether that link was up at the change's other end.
-    pub fn was_mended(&mut self, change: &Transition, reset: usize) -> Option<bool> {
+    /// For the vertex of a reset or a new session: whether that link was up at the window's other end or, for a
+    /// burst, `by` some time.
+    pub fn was_mended(&mut self, change: &Transition, reset: usize, by: Time) -> Option<bool> {
         let (node, scope) = (self.vertices[reset].id.node(), self.question.scope);
         let (receiver, sender, other_end) = match self.step_at(reset)?.record.entry {
             Entry::Reset { peer, .. } if change.spans_window => (node, peer, scope.to),
-            Entry::Reset { peer, .. } if change.before != change.after => (node, peer, change.to),
+            Entry::Reset { peer, .. } if change.before != change.after => {
+                (node, peer, by.min(scope.to))
+            }
             Entry::Open { peer } if change.spans_window => {
                 (peer, node, scope.from.minus_ms(1).max(scope.cutoff()))
             }

@@ -75,6 +75,10 @@ pub(super) struct Found<'w> {
     unproven: HashSet<(usize, usize)>,
     /// The causes that are untested whatever leads to them, such as an absence that had all its grounds.
     failed: HashSet<usize>,
+    /// See [`account::Account::is_offer`].
+    offers: HashSet<usize>,
+    /// The earlier changes of the asked key that left no trace. What set them off passes only if a later one needs it too.
+    passing: HashSet<usize>,
     /// The changes whose triggers are renewals that ran out, each with its tick.
     lapses: Vec<(usize, Sighting<'w>)>,
     /// By vertex, the changes that were held up on their way to it, latest first.

@@ -87,21 +87,12 @@ fn a_hold_is_neither_invented_nor_missed() {
     }
 }
 
-/// `effects` of a new source omits what it brought over a minute later, behind a closed gate. `why` over a
-/// window names, as untested, an undone change that had ended a ban.
+/// A new source brings a tuple over a minute later, behind a closed gate. A second gate keeps a ban away once the
+/// first has opened again.
 #[test]
-fn known_issue_a_second_gate_can_hide_what_a_change_did() {
-    for (seed, kind) in
-        [(8_101_083, "effects omits a change"), (8_101_886, "why --from names a bystander")]
-    {
-        let rulings = Story::draw(seed, Noise::draw(seed)).judge();
-        let mistakes = rulings.into_iter().filter_map(Result::err).collect_vec();
-        assert_eq!(mistakes.iter().map(|it| it.kind).unique().collect_vec(), [kind], "seed {seed}");
-        let mut bystanders = mistakes.iter().filter(|it| it.kind.ends_with("bystander"));
-        assert!(
-            bystanders.all(|it| it.detail.starts_with("untested: ")),
-            "seed {seed} has no mark"
-        );
+fn a_second_gate_does_not_hide_what_a_change_did() {
+    for seed in [8_101_083, 8_101_886] {
+        assert_story(seed, Noise::draw(seed));
     }
 }
 

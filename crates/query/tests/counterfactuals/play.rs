@@ -14,7 +14,7 @@ use crate::past::Past;
 use crate::stage::{Conduct, Stage, id};
 use crate::syntax::{Row, Value};
 
-const TICK_MS: u64 = 10;
+pub const TICK_MS: u64 = 10;
 const BLOCK_MS: u64 = 1_000;
 
 pub struct Played {
@@ -149,6 +149,14 @@ impl Played {
         let first = position_in(id);
         let since = self.records_of(&key.pattern()).into_iter().filter(|it| it.0 >= first);
         since.map(|it| it.2).all_equal_value().is_ok_and(|it| it.is_some())
+    }
+
+    /// Whether a key has a record in the round of a change, from after that was made.
+    pub fn has_changed_after(&self, key: &Key, change: usize) -> bool {
+        let length = |change: usize| Some(self.starts[*self.steps.get(change)?].1[key.node]);
+        let [start, end] =
+            [change, self.past.round(change).end].map(|it| length(it).unwrap_or(usize::MAX));
+        self.records_of(&key.pattern()).iter().any(|it| (start..end).contains(&it.0))
     }
 
     /// Whether the record with this id left a key's value as it was.

@@ -181,10 +181,11 @@ fn hear_all(
     Some(finds.collect())
 }
 
-/// Prints the answers that `INQUEST_SHOW` asks for: `all`, or those with an `untested` cause and their cases.
+/// Prints the answers that `INQUEST_SHOW` asks for: `all`, their vertices as `debug`, or those with an `untested` cause and their cases.
 fn show(case: &Case, question: &Question, answer: &Answer) {
     match std::env::var("INQUEST_SHOW").as_deref() {
         Ok("all") => eprintln!("{question}\n{}", screen(answer)),
+        Ok("debug") => eprintln!("{question}\n{:#?}", answer.vertices),
         Ok("untested") if answer.vertices.iter().any(|it| it.is_untested()) => {
             let case = Case { questions: vec![question.clone()], ..case.clone() };
             eprintln!("{question}\n{}{case}", screen(answer));

@@ -42,7 +42,7 @@ pub(crate) struct Bursts {
     longest_absence: Option<usize>,
     /// For an address, the changes to other prefixes that its new value needs.
     pub beside: Vec<Burst>,
-    /// For an address that has a new value, the longer prefixes that had none at either end.
+    /// For an address that has a new value, the prefixes down to the one in force that ended as they began.
     pub unseen: Vec<Transition>,
     /// The way from the value at the window's start to another at its end, if that is not the last
     /// burst.

@@ -126,6 +126,9 @@ impl Overdue {
             beside.extend(others.into_iter().filter(|_| !own.is_empty()));
         }
         let (before, mut found) = (old.as_ref().and_then(tuple_in), Vec::new());
+        if event.present && before == Some(&event.tuple) {
+            return Ok(found);
+        }
         let only_moves = before.is_some() && event.present && new.contains(&tick);
         for key in beside.into_iter().unique() {
             let Some(last) = view.standing(key.key(), position)? else { continue };
@@ -246,11 +249,41 @@ fn last_crossing(view: &View, asked: &Pattern, mut now: WhatIf) -> Read<Option<(
             .is_some_and(|it| !belongs_to(program, it, &program.pattern_values(asked)))
             && Pace::read(view, on)?.is_routine()
             && let Some(tick) = crossing(view, &mut now, condition, &clock)?
+            && was_deadline(view, &mut now, (condition, on), &tick)?
         {
             ticks.push((tick, way.rule));
         }
     }
     Ok(ticks.into_iter().max_by_key(|it| it.0.position))
+}
+
+/// Whether each value that a `condition` compares with a `clock` stood at the `tick`, or is the first that came since.
+/// One that has replaced another since then says nothing about that time.
+fn was_deadline(
+    view: &View,
+    now: &mut WhatIf,
+    (condition, clock): (&Obstacle, Position),
+    tick: &Record,
+) -> Read<bool> {
+    let Obstacle::Condition { on, values, .. } = condition else { return Ok(false) };
+    for &on in on.iter().filter(|&&it| it != clock && it > tick.position) {
+        let (record, given) = (view.cause(on)?, Pace::read(view, on)?.given);
+        let Some(tuple) = tuple_in(&given).filter(|_| given.position > tick.position) else {
+            continue;
+        };
+        let Some(earlier) = view.standing(tuple.key(), given.position)? else { continue };
+        let other = tuple_in(&earlier).map(|it| (on, it.clone()));
+        let own = view.cluster.latest_program().values(tuple);
+        if (earlier.position > tick.position || other.is_some())
+            && values.iter().any(|it| own.iter().flatten().contains(&it.1))
+        {
+            let swap = Swap { key: tuple.key().into(), actual: held_in(&record), other };
+            if now.ways([&swap])?.iter().all(|it| !it.obstacles.contains(condition)) {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
 }
 
 /// The records that a condition `tested` back `then`, and whose values at `end` would have altered it.

@@ -10,11 +10,11 @@ use itertools::Itertools;
 
 use super::Reason;
 use super::cures::{Goal, Toll, Way};
-use crate::WhyNotQuery;
 use crate::answer::Outcome;
-use crate::queries::{Absence, Dropped, Fate, WhyNotFinding, is_exclusion};
+use crate::queries::{Absence, Dropped, Fate, TrailFinding, WhyNotFinding, is_exclusion};
 use crate::verdict::gaps::GapReason;
 use crate::verdict::graph::{Graph, Id, Trust};
+use crate::{TrailQuery, WhyNotQuery};
 
 /// A message that has been on its way for longer than this has not reopened a link that was reset.
 const PROMPT_MS: u64 = 1_000;
@@ -250,7 +250,8 @@ impl<'w> Graph<'w> {
             }
             Some(WhyNotFinding::Fate(Fate::OnItsWay(_))) => {
                 let is_held_up = self.question.scope.to.ms_since(send.time) > PROMPT_MS;
-                let reset = reset.filter(|_| is_held_up).map(|reset| (Reason::Reset, reset));
+                let reset = is_held_up.then(|| reset.or_else(|| self.giving_up(at, sender)));
+                let reset = reset.flatten().map(|reset| (Reason::Reset, reset));
                 [reset, self.in_flight(at, sender, send).map(|leaf| (Reason::InFlight, leaf))]
             }
             Some(_) => [Some((Reason::Reset, at)), None],
@@ -262,6 +263,16 @@ impl<'w> Graph<'w> {
         } else {
             way
         });
+    }
+
+    /// The vertex of the reset with which the node of an absence has given a sender up, whichever messages that dropped.
+    fn giving_up(&mut self, at: usize, sender: NodeId) -> Option<usize> {
+        let (node, to) = (self.vertices[at].id.node(), self.question.scope.to);
+        let query = TrailQuery::GivenUp(sender, to);
+        let TrailFinding::Record(Some(reset)) = self.trail_query(node, query, Some(at))? else {
+            return None;
+        };
+        self.cause(at, reset.position)
     }
 
     /// The vertex of the reset in which a node's belief `went`.

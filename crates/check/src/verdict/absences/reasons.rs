@@ -367,12 +367,10 @@ impl Graph<'_> {
                 let leaves = cures.leaves_of_one.iter();
                 self.why_not.would_give.extend(leaves.map(|it| (it.2, tuple.clone())));
                 let is_sure = !is_message || self.floods();
-                let is_late = |&(.., at): &Leaf| {
-                    let time = self.step_at(at).map(|it| it.record.time);
-                    self.floods() && time >= self.why_not.stood
+                self.why_not.has_sure_cure |= match self.floods() {
+                    true => self.is_one_late_deed(&cures.leaves_of_one),
+                    false => size == 1 && is_sure,
                 };
-                self.why_not.has_sure_cure |=
-                    is_sure && (size == 1 || cures.leaves_of_one.iter().all(is_late));
                 // For a message, a cure that is as cheap may begin at its receiver, and so be a loop.
                 let sure = if is_message { &cures.leaves_of_one } else { &causes };
                 self.why_not.rehearsed.extend(sure.iter().filter(|_| is_sure).map(|&(.., at)| at));
@@ -380,7 +378,7 @@ impl Graph<'_> {
             }
             let works = matches!(rehearsal, Rehearsal::Gives(_));
             // With one of these two spent, no later cure could have the withdrawal that goes with it.
-            if size == SHORT_CURE && works && self.ended().is_some() {
+            if size == SHORT_CURE && !has_failed && self.ended().is_some() {
                 let others = search.leaves_but_for(Toll::Source, Goal::Vertex(root), &spent);
                 beside.extend(others.into_iter().filter(|it| !cures.leaves.contains(it)));
             }
@@ -398,6 +396,19 @@ impl Graph<'_> {
         }
         beside.retain(|it| spent.insert(it.2));
         [leaves, beside, failed].concat()
+    }
+
+    /// Whether some changes came since the tuple stood, and are just one, or both ends of a link. Other changes that
+    /// work only together may have rivals off the path, which only trials find.
+    fn is_one_late_deed(&self, changes: &[Leaf]) -> bool {
+        let names = |one: &Leaf, other: &Leaf| {
+            let event = self.step_at(one.2).and_then(|it| it.record.entry.event());
+            event.is_some_and(|it| {
+                self.nodes_in(&it.tuple).contains(&self.vertices[other.2].id.node())
+            })
+        };
+        changes.iter().all(|it| self.step_at(it.2).map(|it| it.record.time) >= self.why_not.stood)
+            && changes.iter().tuple_combinations().all(|(a, b)| names(a, b) && names(b, a))
     }
 
     /// Whether the tuple outlasted some `others`, and went only after the first of some changes.
@@ -493,8 +504,10 @@ impl Graph<'_> {
         let never_given = causes.iter().filter(|it| it.0 == Reason::NeverGiven).map(|it| it.2);
         let is_sent =
             |it: &Pattern| program.is_none_or(|program| program.reaches_peers(it.table()));
+        let subject = self.subject();
         let inputs = never_given.filter(|&at| {
-            self.why_not.needed.contains(&at) && self.pattern_of(at).is_some_and(is_sent)
+            (self.why_not.needed.contains(&at) || self.mentions(at, &subject))
+                && self.pattern_of(at).is_some_and(is_sent)
         });
         let table = |at: usize| self.pattern_of(at).map(Pattern::table);
         let mut travels = HashMap::default();

@@ -165,6 +165,14 @@ impl Spread<'_, '_> {
                 Err(Unfit::Unread) => continue,
                 courses => courses?,
             };
+            // A belief that is pinned to what was logged does not differ, although its send does.
+            if let Some(key) =
+                keys.1.exact_key().filter(|_| keys.1.is_message() && !keys.1.is_outgoing())
+                && let Some(sender) = keys.1.peer()
+                && courses.get(key).is_none_or(|it| it.turns.is_empty())
+            {
+                self.ask_about_link(keys.0, sender)?;
+            }
             for (key, course) in courses {
                 let is_same = !changed.contains_key(&(keys.0, key.to_vec()));
                 let removal = course.turns.last().filter(|turn| is_same && turn.tuple.is_none());

@@ -1,4 +1,5 @@
-//! An address has its value only for want of a longer prefix, also of one that never reached the node.
+//! An address has its value only for want of a longer prefix, also of one that never reached the node. And the prefix
+//! that it falls back on may have kept its value only because several changes cancelled out.
 
 use foldhash::HashSet;
 
@@ -8,7 +9,7 @@ use crate::queries::Burst;
 use crate::verdict::graph::Graph;
 
 impl<'w> Graph<'w> {
-    /// Adds to the `causes` of the main burst the changes without which such a prefix would have come.
+    /// Adds to the `causes` of the main burst the changes without which such a prefix would have come, or changed.
     pub(super) fn weigh_unseen_prefixes(
         &mut self,
         causes: &mut Causes,

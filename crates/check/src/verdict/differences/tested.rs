@@ -42,6 +42,10 @@ pub(super) struct AroundRoot<'w> {
 }
 
 impl Tests<'_> {
+    pub fn has_passed(&self, change: Place) -> bool {
+        self.passed.contains(&change)
+    }
+
     /// For a burst that ended otherwise than it began.
     pub(super) fn note_difference(&mut self, tested: &Tested) {
         self.failed.extend(&tested.failed);

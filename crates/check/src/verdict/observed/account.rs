@@ -47,6 +47,8 @@ pub(super) struct Account<'w> {
     pub is_guess: bool,
     /// Whether the change could not have been made without the trigger.
     pub is_needed: bool,
+    /// Whether the trigger only offered the new tuple, and left the grounds of an old one alone.
+    pub is_offer: bool,
     /// Whether the trigger won only because nothing better, or nothing later, was seen.
     pub is_by_default: bool,
     /// Set if the trigger is a renewal that ran out.
@@ -97,6 +99,7 @@ impl<'w> Account<'w> {
             fellows: Vec::new(),
             is_guess: false,
             is_needed: false,
+            is_offer: false,
             is_by_default: false,
             lapse: None,
         }
@@ -399,6 +402,9 @@ impl<'w> Search<'_, '_, 'w> {
         (account.trigger, account.lapse) = (Some(choice.trigger), choice.lapse);
         (account.rivals, account.fellows) = (choice.rivals, choice.fellows);
         account.is_guess = choice.is_guess;
+        account.is_offer = self.change.it.present
+            && (self.change.it.before.is_none()
+                || old.iter().any(|it| it.distance_ms(at, at) == 0));
         let first_end = choice.best.way.and_then(Way::end).unwrap_or(choice.best.change);
         account.is_by_default = choice.best.is_weak()
             || new.1.and_then(Way::end).is_some_and(|end| at.ms_since(end.it.seen()) > PROMPT_MS)

@@ -33,6 +33,11 @@ impl<'w> Inquiry<'_, 'w> {
         if !self.scope.is_instant() || first.it.before.is_some() || last.it.present {
             let cause = self.explain_beside(first);
             self.found.causes.extend(cause);
+            let steps = lasting(&burst);
+            if !steps.is_empty() && !first.is_among(&steps) {
+                let start = self.vertex(first, None);
+                self.found.passing.insert(start);
+            }
         }
         let causes = self.causes_of_difference(&burst);
         self.found.causes.extend(causes);
@@ -68,13 +73,29 @@ impl<'w> Inquiry<'_, 'w> {
     /// The causes of each step from the value before some changes to the one after, the latest first.
     /// One that a later one overwrote is left out. So is one that was undone, unless all were.
     fn causes_of_difference(&mut self, changes: &[Sighting<'w>]) -> Vec<usize> {
-        let steps = lasting(changes).into_iter().rev();
-        let causes = steps.filter_map(|it| self.explain_beside(it)).unique().collect_vec();
+        let (steps, end) =
+            (lasting(changes), changes.last().map_or(self.scope.to, |it| it.it.seen()));
+        let causes =
+            steps.iter().rev().filter_map(|&it| self.explain_beside(it)).unique().collect_vec();
+        for &step in steps.iter().rev().skip(1) {
+            let start = self.vertex(step, None);
+            if self.follows_a_passing_offer(start, end) {
+                self.found.passing.insert(start);
+            }
+        }
         let key =
             |&at: &usize| self.observation(at).map(|it| (it.node, it.it.tuple.key())).ok_or(at);
         let causes = causes.into_iter().unique_by(key).collect_vec();
-        let end = changes.last().map_or(self.scope.to, |it| it.it.seen());
         causes.into_iter().min_set_by_key(|&at| self.was_undone(at, end) == Some(true))
+    }
+
+    /// Whether a change goes back, by way of ends of grounds, to a tuple that was only offered, and had gone `by` some time.
+    fn follows_a_passing_offer(&mut self, at: usize, by: Time) -> bool {
+        let trail = std::iter::successors(Some(at), |&at| self.graph.vertices[at].trigger);
+        let offer = trail.take(self.graph.vertices.len()).find(|it| self.found.offers.contains(it));
+        offer
+            .and_then(|it| self.observation(it))
+            .is_some_and(|it| self.next_change(it, by).is_some())
     }
 
     fn explain_beside(&mut self, change: Sighting<'w>) -> Option<usize> {

@@ -8,7 +8,7 @@ use itertools::Itertools;
 
 use super::Inquiry;
 use super::account::Account;
-use super::reading::{Around, Lookup, Sighting};
+use super::reading::{Around, Lookup, Sighting, Spell};
 use crate::answer::Basis;
 use crate::observed::AFTER_MS;
 use crate::verdict::gaps::{Gap, GapReason};
@@ -16,17 +16,22 @@ use crate::verdict::graph::Id;
 
 const TOO_MANY: &str = "it may have led to too many changes to follow; narrow the window";
 
-/// Observations under which every `not` holds.
-struct Unblocked<'a, O>(&'a mut O);
+/// The observations of an instant, but with every gate open: each `not` holds, and a single key also has each value
+/// that it took up to some later time.
+struct Opened<'s, 'a, 'g, 'w>(&'s mut Around<'a, 'g, 'w>, Time);
 
-impl<O: Observations> Observations for Unblocked<'_, O> {
-    type Row = O::Row;
+impl<'w> Observations for Opened<'_, '_, '_, 'w> {
+    type Row = Spell<'w>;
 
-    fn rows(&mut self, node: NodeId, keys: &Pattern, changed: bool) -> Vec<(O::Row, Tuple)> {
-        self.0.rows(node, keys, changed)
+    fn rows(&mut self, node: NodeId, keys: &Pattern, changed: bool) -> Vec<(Spell<'w>, Tuple)> {
+        let instant = self.0.span;
+        self.0.span.1 = if keys.is_exact() && !changed { self.1.max(instant.1) } else { instant.1 };
+        let rows = self.0.rows(node, keys, changed);
+        self.0.span = instant;
+        rows
     }
 
-    fn blockers(&mut self, _: NodeId, _: &Pattern) -> Vec<O::Row> {
+    fn blockers(&mut self, _: NodeId, _: &Pattern) -> Vec<Spell<'w>> {
         Vec::new()
     }
 }
@@ -106,8 +111,8 @@ impl<'w> Inquiry<'_, 'w> {
             let Ok(any) = program.pattern(rule.table(), &[]) else { continue };
             let nodes = fleet.iter().filter(|&&node| rule.reads(table, node != cause.node));
             for (&node, (side, stood)) in nodes.cartesian_product(sides.clone()) {
-                let holds = |this: &mut Self, is_unblocked| {
-                    this.holds_by(rule, node, (cause.node, side), stood, is_unblocked)
+                let holds = |this: &mut Self, is_opened| {
+                    this.holds_by(rule, node, (cause.node, side), stood, is_opened)
                 };
                 for keys in program.heads_by(rule, node, (cause.node, side)) {
                     let is_narrow = keys.is_exact() || keys.prefix() != any.prefix();
@@ -140,18 +145,19 @@ impl<'w> Inquiry<'_, 'w> {
         all
     }
 
-    /// Whether a rule gave a node anything by one tuple at some time, or would have but for a `not`.
+    /// Whether a rule gave a node anything by one tuple at some time, or would have with its gates [open](Opened).
     fn holds_by(
         &mut self,
         rule: &Explanation,
         node: NodeId,
         tuple: (NodeId, &Tuple),
         time: Time,
-        is_unblocked: bool,
+        is_opened: bool,
     ) -> bool {
+        let to = self.scope.to;
         let branches = self.aside(|this| {
-            this.search(node, time, None, |program, seen| match is_unblocked {
-                true => program.explained_by(rule, node, tuple, &mut Unblocked(seen)),
+            this.search(node, time, None, |program, seen| match is_opened {
+                true => program.explained_by(rule, node, tuple, &mut Opened(seen, to)),
                 false => program.explained_by(rule, node, tuple, seen),
             })
         });

@@ -3,7 +3,7 @@
 use foldhash::HashSet;
 use inquest_roster::{NodeId, Time};
 use inquest_rules::explain::{Branch, Explanation, Observations};
-use inquest_rules::{Pattern, Tuple};
+use inquest_rules::{Pattern, Program, Tuple};
 use itertools::Itertools;
 
 use super::Inquiry;
@@ -16,6 +16,12 @@ use crate::verdict::graph::Id;
 struct Restored<'a, 'w, O> {
     seen: &'a mut O,
     value: Spell<'w>,
+}
+
+/// One key blocks nothing.
+struct Lifted<'a, 'w, O> {
+    seen: &'a mut O,
+    block: Sighting<'w>,
 }
 
 impl<'w> Inquiry<'_, 'w> {
@@ -44,6 +50,11 @@ impl<'w> Inquiry<'_, 'w> {
                 let need = need.filter(|it| !is_tick && is_seen_since(it, since));
                 let Some(need) = need.map(|it| self.whole(it)) else { continue };
                 let vertex = self.vertex(need, Some(at));
+                // What the rules would give without it may rest on what a feed has missed.
+                let is_in_doubt = self.graph.gaps.iter().any(|it| it.under == Some(at));
+                if is_in_doubt && support.is_none() && trigger != Some(vertex) {
+                    self.found.unproven.insert((at, vertex));
+                }
                 let cause = self.follow_trail(vertex, need);
                 let cause = cause.filter(|&it| !self.has_passed(it, root));
                 causes.extend(cause.filter(|&it| self.only_comes_back(it, since) != Some(true)));
@@ -257,6 +268,22 @@ impl<'w> Inquiry<'_, 'w> {
             {
                 let (first, last) = (spells[0], spells[spells.len() - 1]);
                 if is_seen_since(&first.start, since) {
+                    let block = last.start;
+                    let may_block = !is_due && last.end.is_none();
+                    let lifted = |program: &'w Program, seen: &mut Around<'_, '_, 'w>| {
+                        program.explain(rule, node, key, &mut Lifted { seen, block })
+                    };
+                    let branches = if may_block {
+                        self.search(node, time, Some(at), lifted)
+                    } else {
+                        Vec::new()
+                    };
+                    lost.extend(
+                        branches
+                            .iter()
+                            .any(|it| matches!(it, Branch::Holds { .. }))
+                            .then_some((block, false)),
+                    );
                     continue;
                 }
                 // If the key came back to its first value, its own causes may differ all the same.
@@ -324,6 +351,20 @@ impl<'w, O: Observations<Row = Spell<'w>>> Observations for Restored<'_, 'w, O> 
 
     fn blockers(&mut self, node: NodeId, pattern: &Pattern) -> Vec<Spell<'w>> {
         self.seen.blockers(node, pattern)
+    }
+}
+
+impl<'w, O: Observations<Row = Spell<'w>>> Observations for Lifted<'_, 'w, O> {
+    type Row = Spell<'w>;
+
+    fn rows(&mut self, node: NodeId, keys: &Pattern, changed: bool) -> Vec<(Spell<'w>, Tuple)> {
+        self.seen.rows(node, keys, changed)
+    }
+
+    fn blockers(&mut self, node: NodeId, pattern: &Pattern) -> Vec<Spell<'w>> {
+        let mut blockers = self.seen.blockers(node, pattern);
+        blockers.retain(|it| !it.start.has_key_of(&self.block));
+        blockers
     }
 }
 

@@ -203,6 +203,7 @@ impl<'w> Inquiry<'_, 'w> {
     pub fn link(&mut self, at: usize, account: Account<'w>, time: Time) {
         self.found.bases.insert(at, (account.basis, account.rule));
         self.found.guesses.extend(account.is_guess.then_some(at));
+        self.found.offers.extend(account.is_offer.then_some(at));
         if let Some(trigger) = account.trigger {
             self.graph.vertices[at].trigger = Some(self.vertex(trigger, Some(at)));
         }

@@ -159,6 +159,79 @@ fn each_change_of_a_copy_that_lags_by_several_has_its_own_cause() {
 }
 
 #[test]
+fn a_blip_of_its_upstream_is_no_tested_cause_of_a_copy_that_lags() {
+    let blips = [
+        [(0, "-upstream(r-1)"), (0, "upstream(r-1)")],
+        [(0, "upstream(r-2)"), (0, "upstream(r-1)")],
+        [(1, "-session()"), (1, "session()")],
+    ];
+    let mut wrong = Vec::new();
+    for (blip, place, step_ms) in itertools::iproduct!(blips, 1..=3, [400, 2_000, 7_000, 40_000]) {
+        let mut lab = Lab::under(
+            "feed bgp. observed source(-> version: int) from bgp. observed copy(-> version: int) from bgp.
+            observed upstream(-> node: node) from bgp. observed session() from bgp.
+            explain follow: copy(Version) :- upstream(Node), source(Version) at Node, session() at Node.",
+        );
+        lab.play(&[
+            (0, "upstream(r-1)", 0),
+            (1, "session()", 0),
+            (1, "source(1)", 0),
+            (0, "copy(1)", 70_000),
+        ]);
+        let (mut ids, mut times) = (Vec::new(), Vec::new());
+        let changes = [(1, "source(2)"), (1, "source(3)"), (0, "copy(2)"), (0, "copy(3)")];
+        for (at, (node, change)) in changes.into_iter().enumerate() {
+            if at == place {
+                lab.play(&blip.map(|(node, text)| (node, text, 100)));
+            }
+            lab.play(&[(node, change, 0)]);
+            ids.push(format!("r-{node}@{}", lab.last_position));
+            times.push(lab.stage.now);
+            lab.play(&[(0, "", step_ms)]);
+        }
+        lab.wait(7);
+        for (cause, &time) in ids.iter().zip(&times[2..]) {
+            let subject =
+                Subject::Why { node: id(0), pattern: lab.stage.pattern("copy"), change: None };
+            let answer = lab.ask_about(subject, time, time);
+            let tested = answer.vertices.iter().filter(|it| it.tested == Some(true));
+            let others = tested.filter(|it| it.id != *cause).map(|it| it.tuple.clone());
+            wrong.extend(
+                others.map(|it| format!("{it} for {cause} with {blip:?} at {place}, {step_ms} ms")),
+            );
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[test]
+fn an_offer_that_has_been_replaced_is_no_tested_cause_of_the_last_value() {
+    let mut lab = Lab::under(
+        "feed bgp. observed offer(peer: text, item: text) from bgp. observed filter(peer: text) from bgp.
+        observed best(item: text -> peer: text) from bgp. observed copy(item: text -> peer: text) from bgp.
+        explain select: best(Item, Peer) :- offer(Peer, Item), not filter(Peer).
+        explain follow: copy(Item, Peer) :- best(Item, Peer).",
+    );
+    lab.play(&[(0, "offer(old, a)", 0), (0, "best(a, old)", 0), (0, "copy(a, old)", 70_000)]);
+    let from = lab.stage.now;
+    lab.play(&[(0, "offer(leak, a)", 5), (0, "best(a, leak)", 5), (0, "copy(a, leak)", 2_000)]);
+    lab.play(&[(0, "offer(owner, a)", 2_000), (0, "filter(leak)", 5)]);
+    lab.play(&[(0, "best(a, owner)", 5), (0, "copy(a, owner)", 5)]);
+    let to = lab.stage.now;
+    lab.wait(7);
+    for (key, from) in itertools::iproduct!(["best(a)", "copy(a)"], [from, to]) {
+        let answer = lab.ask_about(
+            Subject::Burst { node: id(0), pattern: lab.stage.pattern(key) },
+            from,
+            to,
+        );
+        let tested = answer.vertices.iter().filter(|it| it.tested == Some(true));
+        let tested = Vec::from_iter(tested.map(|it| &*it.tuple));
+        assert!(!tested.contains(&"offer(leak, a)") && !tested.is_empty(), "{key}: {tested:?}");
+    }
+}
+
+#[test]
 fn an_edit_that_lay_dormant_is_a_guess_once_the_grounds_are_back() {
     let mut lab = Lab::holding();
     let from = lab.stage.now;

@@ -101,6 +101,12 @@ impl Story {
             let mut tested = answer.root_causes.iter().filter(is_tested);
             require(!tested.any(is_noise), "a harmless change is a tested cause")?;
             require(answer.faults.is_empty(), "a partial answer names a node")?;
+            // It may omit anything, but what it calls tested must be right. Each verb looks for bystanders first.
+            let mut claims = answer.clone();
+            claims.root_causes.retain(|id| is_tested(&id));
+            claims.vertices.retain(|it| !(answer.root_causes.is_empty() && it.is_untested()));
+            judge(&claims)
+                .or_else(|it| if it.kind.ends_with("bystander") { Err(it) } else { Ok(()) })?;
             return Ok(Grade::Partial);
         }
         require(!answer.root_causes.iter().any(is_noise), "a harmless change is a cause")?;
@@ -113,8 +119,17 @@ impl Story {
         Ok(if is_marked { Grade::Marked } else { Grade::Right })
     }
 
+    /// The change that an answer is about. A partial one may lack the `last`.
+    fn explained(&self, last: usize, answer: &Answer) -> usize {
+        let root = self.numbers(answer.root.iter()).pop_first();
+        root.filter(|_| !answer.complete).unwrap_or(last)
+    }
+
     fn why(&self, last: usize, answer: &Answer) -> Ruling {
+        let last = self.explained(last, answer);
         let trail = self.run.reach([last], |it| it.trigger);
+        let idle = self.named(answer).into_iter().filter(|it| Some(it) != trail.first());
+        self.none(idle, "why names a bystander")?;
         let trigger =
             |id: &&String| answer.vertices.iter().find(|it| it.id == **id)?.trigger.as_ref();
         let shown = self.numbers(std::iter::successors(answer.root.as_ref(), trigger));
@@ -124,6 +139,7 @@ impl Story {
 
     /// It must name each input without whose changes the key would not have got its new value.
     fn why_since(&self, last: usize, answer: &Answer) -> Ruling {
+        let last = self.explained(last, answer);
         let (Change { cell, value, write, .. }, changes) =
             (&self.run.changes[last], &self.run.changes);
         let [start, end] =
@@ -148,13 +164,22 @@ impl Story {
                 && without(input).value(cell) != *value
         });
         let is_named = |&it: &usize| named.iter().any(|&own| changes[own].cell == changes[it].cell);
-        self.none(needed.filter(|it| !is_named(it)), "why --from omits a cause")?;
         let course = |run: &Run| {
             let own = run.changes.iter().filter(|it| it.cell == *cell);
             own.map(|it| (it.write, it.value)).collect_vec()
         };
         let own = changes.iter().positions(|it| it.cell == *cell);
         let led = self.run.reach(own, |it| it.trigger.into_iter().chain(it.due_by));
+        // No rule says whether what keeps a ban away now would have ended it too, so that is a fair guess.
+        let lifts = read.iter().copied().filter(|&it| changes[it].value.is_none());
+        let lifted_by = self.run.reach(lifts, |it| it.trigger);
+        let is_marked_lift = |it: usize| {
+            lifted_by.contains(&it)
+                && answer
+                    .vertices
+                    .iter()
+                    .any(|own| own.id == self.logged[it].1 && own.is_untested())
+        };
         let is_idle = |&it: &usize| {
             let is_route = changes[it].cell.table.0 == Kind::Source && read.contains(&it);
             let Change { cell: input, before, write: own, .. } = &changes[it];
@@ -168,13 +193,21 @@ impl Story {
                     Run::of(&self.system, self.writes.iter().chain([&it])).value(cell) != *value
                 });
             let is_needed = *own >= self.first && changes_it;
-            !led.contains(&it) && !is_route && !is_needed && course(&without(input)) == course(&end)
+            !led.contains(&it)
+                && !is_marked_lift(it)
+                && !is_route
+                && !is_needed
+                && course(&without(input)) == course(&end)
         };
-        self.none(named.iter().copied().filter(is_idle), "why --from names a bystander")
+        self.none(named.iter().copied().filter(is_idle), "why --from names a bystander")?;
+        self.none(needed.filter(|it| !is_named(it)), "why --from omits a cause")
     }
 
     /// It must name each gate or limit whose last change alone keeps the tuple away.
     fn why_not(&self, cell: &Cell, asked: Option<usize>, answer: &Answer) -> Ruling {
+        if !answer.complete && answer.outcome == Some(Outcome::Happened) {
+            return self.why(0, answer);
+        }
         let (changes, named) = (&self.run.changes, self.named(answer));
         let undone = |it: usize| {
             let undoing = (changes[it].cell.clone(), changes[it].before);
@@ -197,7 +230,6 @@ impl Story {
             cures.iter().copied().filter(|&it| !named.contains(&it) && !upholds_a_ban(it));
         // A change with which the tuple has stood does not keep it away alone.
         let came = changes.iter().rposition(|it| it.cell == *cell && matches(asked, it.value));
-        self.none(omitted.filter(|&it| Some(it) > came), "why-not omits an obstacle")?;
         let gates = self
             .system
             .inputs
@@ -218,6 +250,7 @@ impl Story {
             input.key == Some(KEYS[1]) || is_stale && !took_it || is_open && !self.has_bans()
         };
         self.none(named.iter().copied().filter(is_idle), "why-not names a bystander")?;
+        self.none(omitted.filter(|&it| Some(it) > came), "why-not omits an obstacle")?;
         let is_absent = !matches!(answer.outcome, Some(Outcome::Happened | Outcome::Unknown));
         require(is_absent && !answer.root_causes.is_empty(), "why-not has no outcome")?;
         require(answer.outcome != Some(Outcome::SentNotReceived), "why-not blames a sound link")
@@ -271,16 +304,16 @@ impl Story {
 
     /// It must list what a write set off or made due, and nothing that does not rest on it.
     fn effects(&self, input: &Cell, answer: &Answer) -> Ruling {
-        let write = self.run.last(input).unwrap();
+        let write = self.explained(self.run.last(input).unwrap(), answer);
         let listed = self.numbers(answer.vertices.iter().map(|it| &it.id));
         let follows = |&it: &usize| {
             self.run.reach([it], |it| it.trigger.into_iter().chain(it.due_by)).contains(&write)
         };
         let omitted = (write..self.logged.len()).filter(follows).filter(|it| !listed.contains(it));
-        self.none(omitted, "effects omits a change")?;
         let links = |it: &Change| it.read.iter().copied().chain(it.due_by).collect_vec();
         let is_apart = |&it: &usize| !self.run.reach([it], links).contains(&write);
-        self.none(listed.into_iter().filter(is_apart), "effects lists a bystander")
+        self.none(listed.iter().copied().filter(is_apart), "effects lists a bystander")?;
+        self.none(omitted, "effects omits a change")
     }
 
     /// Whether a copy stood behind a closed gate, so that its rule did not give it.

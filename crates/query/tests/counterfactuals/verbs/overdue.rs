@@ -1,9 +1,12 @@
-//! A renewal that stayed away may stand in for the tick that passed its deadline.
+//! What failed to happen before a deadline may stand in for the clock that passed it.
 
+use inquest_check::answer::{Kind, Vertex};
 use itertools::Itertools;
 
 use super::{Cause, Hearing, Mistake, require, time};
-use crate::facts::Edit;
+use crate::case::Verb;
+use crate::facts::{Edit, Pattern};
+use crate::past::combinations;
 use crate::syntax::{Row, Value};
 
 impl Hearing<'_> {
@@ -28,13 +31,85 @@ impl Hearing<'_> {
             }
             // It may be a cause in its own right too, as when it began the spell that ran out.
             let is_own = |it: usize| {
-                !self.named().contains(&it) && past.bears_on(it, &span, &self.question.pattern)
+                let stands = past.last_of(&past.changes[it].key) == Some(it);
+                !self.named().contains(&it)
+                    && (stands || self.question.verb != Verb::WhyNot)
+                    && past.bears_on(it, &span, &self.question.pattern)
             };
             if cause.change.is_some_and(|it| span.contains(&it) && is_own(it)) {
                 self.causes.push(cause);
             }
         }
         Ok(self)
+    }
+
+    /// For `why-not`: checks each cause that is named for a deadline, and puts the clock in its place.
+    pub(super) fn with_clocks(mut self) -> Self {
+        let (past, vertices) = (self.past, &self.answer.vertices);
+        for absence in vertices.iter().filter(|it| it.kind == Kind::Absent) {
+            let Some((missed, ticks)) = self.deadline_of(absence) else { continue };
+            for tick in ticks {
+                let mattered = |it: &Cause| {
+                    it.change.is_some_and(|at| self.mattered_before(at, tick, &missed))
+                };
+                let Some(vertex) = self.causes.iter().find(|it| mattered(it)).map(|it| it.vertex)
+                else {
+                    continue;
+                };
+                let is_only_past = |it: &Cause| mattered(it) && !self.has_a_cure(it);
+                let past_ones =
+                    self.causes.iter().filter(|it| is_only_past(it)).map(|it| it.change);
+                let (past_ones, clock) =
+                    (past_ones.collect_vec(), past.last_of(&past.changes[tick].key));
+                self.causes.retain(|it| !past_ones.contains(&it.change));
+                if self.causes.iter().all(|it| it.change != clock) {
+                    self.causes.insert(0, Cause { vertex, change: clock });
+                }
+            }
+        }
+        self
+    }
+
+    /// The tuple whose time is said to have run out, and the ticks of that time. None if it has stood since.
+    fn deadline_of(&self, absence: &Vertex) -> Option<(Pattern, Vec<usize>)> {
+        let (_, rest) = absence.note.as_ref()?.split_once("its time ran out at ")?;
+        let ran_out = time(rest.split([',', ';']).next()?);
+        let missed = Pattern::parse(&absence.node, &absence.tuple)?;
+        let logged = self.played.logged(&missed).into_iter().filter(|it| it.0 > ran_out);
+        logged.filter_map(|it| it.1).all(|it| !missed.matches(&it)).then_some(())?;
+        let past = self.past;
+        let is_tick = |&at: &usize| {
+            past.changes[at].time == ran_out
+                && past.last_of(&past.changes[at].key).is_some_and(|it| self.has_risen_twice(it))
+        };
+        Some((missed, (0..past.end()).filter(is_tick).collect()))
+    }
+
+    /// Whether a change decides, with the clock as it was just before a `tick`, if the rules give or allow a tuple. With
+    /// the tick made, they must not.
+    fn mattered_before(&self, change: usize, tick: usize, missed: &Pattern) -> bool {
+        let (past, clock) = (self.past, &self.past.changes[tick]);
+        let stands = |edits: &[Edit]| {
+            let fleet = past.with(past.end(), edits);
+            !fleet.select(missed).is_empty() || past.allows_a_match(&fleet, missed)
+        };
+        let (own, span) = (&past.changes[change], change.min(tick)..past.end());
+        let reach = past.reach([missed.clone()]);
+        let others =
+            past.keys(&span).filter(|&it| *it != own.key && *it != clock.key && reach.has(it));
+        own.key != clock.key
+            && combinations(others.map(|it| past.values(&span, it)).collect()).any(|others| {
+                let with = |own: Edit, clock: Edit| stands(&[&others[..], &[own, clock]].concat());
+                // What came after the tick was lacking then, and anything else was in the way.
+                let is_late = change >= past.round(tick).start;
+                let cures = |cure: Edit, fault: Edit| {
+                    with(cure.clone(), clock.undone())
+                        && !with(fault, clock.undone())
+                        && !with(cure, clock.done())
+                };
+                is_late && cures(own.done(), own.undone())
+                    || change < tick && cures(own.undone(), own.done())
+            })
     }
 
     fn has_risen_twice(&self, change: usize) -> bool {

@@ -8,6 +8,7 @@ use crate::case::Verb;
 use crate::events::{CUT, UPGRADED, is_event};
 use crate::facts::{Edit, Given, Key, Pattern, edited};
 use crate::model::{Fleet, Model};
+use crate::syntax::Value;
 
 impl Hearing<'_> {
     /// The search for omitted causes knows no resets, changes of rules or addresses.
@@ -100,6 +101,15 @@ impl Hearing<'_> {
     fn undoes(&self, (key, row): &Edit, vertex: &Vertex) -> bool {
         match self.past.changes.iter().find(|it| it.id == vertex.id) {
             Some(change) => change.key == *key,
+            // A message waits for its link, although the reset had nothing to drop.
+            None if vertex.kind == answer::Kind::InFlight => {
+                let sent = Pattern::parse(&vertex.node, &vertex.tuple.replace("(to ", "("));
+                sent.is_some_and(|it| {
+                    (&*key.table, row) == (CUT, &None)
+                        && key.columns[..] == [Value::Node(it.node)]
+                        && it.columns[0] == Some(Value::Node(key.node))
+                })
+            }
             None => Pattern::parse(&vertex.node, &vertex.tuple).is_some_and(|absent| {
                 absent.covers(key) && row.as_ref().is_some_and(|row| absent.matches(row))
             }),

@@ -7,6 +7,7 @@ use super::{Hearing, Ruling, forbid, require, row, time};
 use crate::events::CUT;
 use crate::facts::{Edit, Key, Pattern, show};
 use crate::past::Span;
+use crate::play::TICK_MS;
 use crate::syntax::Value;
 
 impl Hearing<'_> {
@@ -32,6 +33,11 @@ impl Hearing<'_> {
             return Ok(());
         }
 
+        // Each prefix of an address has its own bursts, and one can flap beside the lasting change of another.
+        let prefixes = past.universe.prefixes_of(&self.question.pattern);
+        let root =
+            self.answer.vertices.iter().find(|it| it.id == burst.last).map(|it| row(&it.tuple));
+        let own = prefixes.iter().find(|it| root.as_ref().is_some_and(|root| it.matches(root)));
         if self.differs_across(&self.window) {
             self.explains_difference(&self.window, last)?;
             let first = self.named().next().filter(|&it| !self.made_difference(it, &self.window));
@@ -40,18 +46,13 @@ impl Hearing<'_> {
         } else if self.differs_across(&episode) {
             self.explains_difference(&episode, last)?;
         } else {
-            self.explains_both_ends(&episode)?;
+            self.explains_both_ends(&episode, own)?;
         }
         self.follows_choices()?;
         let bursts = self.answer.bursts.iter().flatten();
         let spans = bursts.filter_map(|it| past.last_by(time(&it.to))).map(|it| past.episode(it));
         let spans = spans.chain([self.window.clone()]).collect_vec();
         let around = |change| spans.iter().filter(move |span| span.contains(&change));
-        // Each prefix of an address has its own bursts, and one can flap beside the lasting change of another.
-        let prefixes = past.universe.prefixes_of(&self.question.pattern);
-        let root =
-            self.answer.vertices.iter().find(|it| it.id == burst.last).map(|it| row(&it.tuple));
-        let own = prefixes.iter().find(|it| root.as_ref().is_some_and(|root| it.matches(root)));
         let is_flap = own
             .is_some_and(|it| past.at(episode.start).select(it) == past.at(episode.end).select(it));
         if let Some(own) = own {
@@ -112,6 +113,9 @@ impl Hearing<'_> {
         let moved = |&it: &usize| self.value_at(it) != self.value_at(it + 1);
         let last = (last..span.end).rfind(moved).unwrap_or(last);
         let early = span.start..past.round(last).end;
+        // A round can go on for several ticks after the burst has ended.
+        let raced = past.changes[last].time.plus_ms(TICK_MS);
+        let by_then = past.since(raced).start.min(early.end);
         let gives_new = |moment, edits: &[Edit]| self.value(&past.with(moment, edits)) == new;
         let mut undone = Vec::new();
         for edit in past.keys(&early).map(|key| past.as_at(span.start, key)) {
@@ -125,7 +129,9 @@ impl Hearing<'_> {
         }
         let late = self.unmarked().filter_map(|it| it.change).find(|&it| it >= early.end);
         forbid("names a cause that came after its effect", late.map(|it| past.show(it)))?;
-        self.names_what_is_needed(span).or_else(|_| self.names_what_is_needed(&early))?;
+        self.names_what_is_needed(span)
+            .or_else(|_| self.names_what_is_needed(&early))
+            .or_else(|_| self.names_what_is_needed(&(span.start..by_then)))?;
         self.shows_what_is_needed(span)
     }
 
@@ -178,10 +184,13 @@ impl Hearing<'_> {
         )
     }
 
-    /// If a key left its value and came back to it, both have a cause.
-    fn explains_both_ends(&self, episode: &Span) -> Ruling {
+    /// If a key left its value and came back to it, both have a cause. For an address, that key is the burst's `own` prefix.
+    fn explains_both_ends(&self, episode: &Span, own: Option<&Pattern>) -> Ruling {
         let (mut away, usual) = (self.past.rests(episode), self.value_at(episode.start));
-        away.retain(|&rest| self.value_at(rest) != usual);
+        let differs = |keys, rest| {
+            self.past.at(rest).select(keys) != self.past.at(episode.start).select(keys)
+        };
+        away.retain(|&rest| self.value_at(rest) != usual && own.is_none_or(|it| differs(it, rest)));
         let (Some(&first), Some(&last)) = (away.first(), away.last()) else { return Ok(()) };
         let detail = format!("meanwhile it was {:?}", self.value_at(first));
         // What was undone before an instant is no root cause. It must still be a vertex.

@@ -3,7 +3,8 @@
 
 use inquest_log::Read;
 use inquest_roster::Position;
-use inquest_rules::Pattern;
+use inquest_rules::{Pattern, Tuple};
+use itertools::Itertools;
 
 use super::{Burst, Bursts, QUIET_MS, Transition};
 use crate::queries::changes::{is_in_key, longest_match, versions};
@@ -36,27 +37,41 @@ impl Bursts {
                 in_force.unwrap_or_else(|| address.covering().into_iter().find(is_after));
             let explained =
                 beside.iter().chain((main.spans_window() == spans_window).then_some(main));
-            let longer =
-                address.covering().into_iter().take_while(|it| Some(it) != in_force.as_ref());
-            let longer = longer.filter(|keys| explained.clone().all(|it| it.span.keys != *keys));
-            unseen.extend(longer.filter_map(|keys| self.absent_at_both_ends(keys, spans_window)));
+            let value = match in_force.as_ref().and_then(Pattern::exact_key) {
+                Some(key) if spans_window => {
+                    tuple_of(&held(view, key, view.position_after(scope.to)?)?).cloned()
+                }
+                _ => main.after.clone(),
+            };
+            let others = address
+                .covering()
+                .into_iter()
+                .take_while_inclusive(|it| Some(it) != in_force.as_ref());
+            for keys in others.filter(|keys| explained.clone().all(|it| it.span.keys != *keys)) {
+                let value = value.clone().filter(|it| keys.matches_key(it.key()));
+                unseen.extend(self.unchanged(keys, value, spans_window));
+            }
         }
         (self.beside, self.unseen) = (beside, unseen);
         Ok(())
     }
 
-    /// It has the times of the main burst, or lasts until those keys last went.
-    fn absent_at_both_ends(&self, keys: Pattern, spans_window: bool) -> Option<Transition> {
+    /// For keys with one `value` at both ends. It has the times of the main burst, or lasts until those keys last changed.
+    fn unchanged(
+        &self,
+        keys: Pattern,
+        value: Option<Tuple>,
+        spans_window: bool,
+    ) -> Option<Transition> {
         let main = self.main()?.transition.as_ref()?;
         let own = self.latest.iter().find(|it| it.span.keys == keys);
         let to = own.map_or(main.to, |it| it.to.max(main.to));
-        let (old, before, after) = Default::default();
         Some(Transition {
-            old,
+            old: None,
             new: main.new.clone(),
             keys,
-            before,
-            after,
+            before: value.clone(),
+            after: value,
             to,
             spans_window,
             ..*main

@@ -140,7 +140,8 @@ impl<'w> Graph<'w> {
         let is_too_many =
             SOURCES.is_exceeded_by(inputs.len(), self.cluster, &mut self.trails.limits);
         inputs.first().filter(|_| !is_too_many && self.wanted.is_empty())?;
-        let unsearched = self.unsearched;
+        let (unsearched, shown) =
+            (self.unsearched, self.owners().into_iter().sorted().collect_vec());
         let mut planner = self.planner(root, inputs.iter().map(|it| it.2.node).collect())?;
         let standing = inputs.iter().filter(|it| it.1);
         planner.granted = standing.map(|it| Edit { to: None, ..it.2.clone() }).collect();
@@ -152,6 +153,11 @@ impl<'w> Graph<'w> {
             if planner.cures_over_a_link(own) != Ok(false) {
                 continue;
             }
+            // No rule asks for a further link at a node that has one.
+            let on_the_way =
+                shown.iter().filter(|&&it| it != edit.node && planner.runner.has_all_inputs());
+            let links = on_the_way.flat_map(|&it| planner.links_between(it, edit.node));
+            planner.likely = links.map(|it| vec![it]).collect();
             // Any node could be given the input, which would show nothing about this one.
             planner.barred = Some((edit.key.table(), None));
             let mut helps = planner.seek(own);
@@ -401,10 +407,11 @@ impl Planner<'_, '_> {
     fn seek_past_bypasses(&mut self, has_a_cause: impl Fn(&[Edit]) -> bool) -> Option<()> {
         let first = self.cures.clone();
         while !self.cures.iter().any(|it| has_a_cause(it)) {
-            let Some(bypass) = self.cures.iter().min_by_key(|it| it.len()).cloned() else {
+            let Some(mut bypass) = self.cures.iter().min_by_key(|it| it.len()).cloned() else {
                 (self.cures, self.closed) = (first, Vec::new());
                 break;
             };
+            bypass.retain(|it| self.runner.choice_of(it).is_none());
             if bypass.is_empty() || !bypass.iter().all(|it| self.is_new_origin(it)) {
                 break;
             }

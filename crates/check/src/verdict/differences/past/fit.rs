@@ -357,7 +357,7 @@ impl<'w> Past<'w> {
         } else if is_followed && !is_untaken && began_alike {
             return None;
         }
-        if is_followed && !is_untaken && belief.has_turned {
+        if is_followed && !is_untaken && (belief.has_turned || link.is_some()) {
             script.add_to(Group::CaughtUp, node, pin(first), Edit::Pin(key.clone(), None));
         } else {
             script.add_to(Group::Unexplained, node, pin(first), pin(last));

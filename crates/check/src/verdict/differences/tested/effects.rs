@@ -118,6 +118,14 @@ impl<'w> Graph<'w> {
         let is_prompt = self.vertices[next].trigger == Some(at) && !self.is_choice(next);
         let is_arrival = self.step_at(next).is_none_or(|it| message_in(&it.record).is_some());
         let event = self.step_at(next).and_then(|it| it.record.entry.event());
+        let is_foreign = self.vertices[next].trigger.is_none();
+        let cited = self.step_at(at).and_then(|it| it.record.entry.event());
+        let is_value_after_removal = cited.zip(event).is_some_and(|(cited, it)| {
+            !cited.present
+                && it.present
+                && it.tuple.is_outgoing()
+                && !self.rules.is_negated(cited.tuple.table())
+        });
         let needs_trials = || self.needs_trials_at(next);
         Some(match (reach, tried) {
             _ if self.only_renews(next) => Reach::Renewal,
@@ -128,7 +136,9 @@ impl<'w> Graph<'w> {
             (Reach::Renewal, _) => return (!needs_trials()).then_some(Reach::None),
             (Reach::Shared | Reach::Fallback | Reach::Change, Tried::Anyway) => Reach::None,
             (Reach::Change, Tried::Shared) => Reach::Shared,
-            (Reach::Shared, _) if !is_arrival && needs_trials() => return None,
+            (Reach::Shared, _) if !is_arrival && (is_foreign || needs_trials()) => return None,
+            // A send cites each change of its tick, although a later one may have overwritten that.
+            (Reach::Change, Tried::Unknown) if is_foreign && is_value_after_removal => return None,
             (Reach::Fallback, _) if !is_arrival && event.is_some_and(|it| !it.present) => {
                 return None;
             }

@@ -163,8 +163,10 @@ impl<'w> Search<'_, '_, 'w> {
     /// None unless the tuple was already due in the earlier period.
     fn break_between(&self, earlier: &Period, later: &Period, is_behind: bool) -> Option<Break> {
         let (due, from, until) = (earlier.opener()?, earlier.closer()?, later.opener()?);
+        // A blip is no cause, however long ago the tuple became due.
+        let is_blip = until.it.seen().ms_since(from.it.seen()) <= PROMPT_MS;
         let is_awaited = (is_behind || self.previous.is_none_or(|at| at < due.it.seen()))
-            && self.at.ms_since(due.it.seen()) <= later.closing.rule.within_ms;
+            && (is_blip || self.at.ms_since(due.it.seen()) <= later.closing.rule.within_ms);
         (earlier.rank() == later.rank() && is_awaited)
             .then(|| Break::of(due.it.seen(), (from.it.seen(), until.it.seen()), self.at))
     }

@@ -106,28 +106,32 @@ impl<'g, 'w> Planner<'g, 'w> {
     /// Whether some edits at another node are a cure once that and the asked node name one another in
     /// their inputs. Among many nodes, no attempt would draw those.
     pub fn cures_over_a_link(&mut self, own: &[Edit]) -> Result<bool, Stop> {
-        let (program, near, mut links) = (self.runner.program(), self.asked.0, Vec::new());
-        let is_link = |it: &&Table| it.kind == Kind::Input && !program.is_negated(it.id);
-        let ends = own.iter().flat_map(|far| [(near, far.node), (far.node, near)]);
-        for (table, (node, peer)) in program.tables().iter().filter(is_link).cartesian_product(ends)
-        {
-            let values = table
-                .columns
-                .iter()
-                .map(|it| (it.ty == Type::Node).then_some(Value::Node(peer)))
-                .collect_vec();
-            let link = program
-                .pattern(table.id, &values)
-                .ok()
-                .filter(|_| values.iter().any(Option::is_some));
-            links.extend(link.and_then(|it| self.values.fills(node, &it).next()));
-        }
+        let near = self.asked.0;
+        let links = own.iter().flat_map(|far| self.links_between(near, far.node)).collect_vec();
         let cure = [own, &links].concat();
         let is_needed = self.is_cure(&cure)? && !self.is_cure(&links)?;
         if is_needed {
             self.runner.graph.suggest(&cure);
         }
         Ok(is_needed)
+    }
+
+    /// The inputs with which two nodes would name one another.
+    pub fn links_between(&self, one: NodeId, other: NodeId) -> Vec<Edit> {
+        let program = self.runner.program();
+        let is_link = |it: &&Table| it.kind == Kind::Input && !program.is_negated(it.id);
+        let link = |(table, (node, peer)): (&Table, (NodeId, NodeId))| {
+            let columns = table.columns.iter();
+            let values =
+                columns.map(|it| (it.ty == Type::Node).then_some(Value::Node(peer))).collect_vec();
+            let keys = program
+                .pattern(table.id, &values)
+                .ok()
+                .filter(|_| values.iter().any(Option::is_some))?;
+            self.values.fills(node, &keys).next()
+        };
+        let tables = program.tables().iter().filter(is_link);
+        tables.cartesian_product([(one, other), (other, one)]).filter_map(link).collect()
     }
 
     /// Makes one attempt, which begins with one of the edits `own` if there are any. Returns whether it
