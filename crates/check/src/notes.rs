@@ -22,7 +22,7 @@ pub(crate) use self::chains::Chain;
 pub use self::chains::{Chains, Span};
 pub use self::fetch::{NotesReply, NotesRequest, Wanted};
 pub(crate) use self::filed::{Either, Reading};
-pub use self::filed::{FleetFetch, FleetPages, likely_lookups};
+pub use self::filed::{FleetFetch, FleetPages, Guesses};
 pub(crate) use self::flat::Flat;
 pub(crate) use self::index::mirror_image;
 pub(crate) use self::own::{in_own_pages, misnoted, omits_receiver};

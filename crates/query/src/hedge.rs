@@ -35,6 +35,11 @@ impl<F: Future> Race<F> {
         self.deadline = self.deadline.max(now + patience);
     }
 
+    /// Gives the calls that have been started this much more patience.
+    pub fn extend(&mut self, patience: Duration) {
+        self.deadline = Instant::now() + patience;
+    }
+
     /// Cuts short the patience with the calls that have been started.
     pub fn end_within(&mut self, grace: Duration) {
         self.deadline = self.deadline.min(Instant::now() + grace);

@@ -3,6 +3,7 @@
 //! That is a snapshot and the changes since. A snapshot lasts for a minute or more, so questions share it
 //! decoded, and each decodes only the changes.
 
+mod guesses;
 mod pages;
 
 use std::sync::Arc;
@@ -12,14 +13,15 @@ use inquest_log::notes::Dated;
 use inquest_log::notes::fleet::{Fact, Filed, Found, Lag, Lookup, Topic};
 use inquest_log::{Key, Page, PageRef, Pages, Read, Touched};
 use inquest_roster::{Hash, NodeId, Position, Time};
-use inquest_rules::{Program, Slice};
+use inquest_rules::Program;
 use itertools::{EitherOrBoth, Itertools};
 
+pub use self::guesses::Guesses;
 pub(crate) use self::pages::Either;
 pub use self::pages::{FleetFetch, FleetPages};
 use super::selection::Selection;
 use super::{FleetNotes, Note, Noted, NotesQuery};
-use crate::{Certified, Cluster, Memo, Question, Subject};
+use crate::Memo;
 
 #[derive(Debug)]
 pub(crate) struct Reading {
@@ -51,25 +53,6 @@ impl NotesQuery {
         let inputs = self.plain_keys().map(|it| Topic::Inputs(Key::from_slice(it.prefix())));
         [inputs.unique().chain([Topic::Sessions]).collect(), vec![Topic::Lags, Topic::Plans]]
     }
-}
-
-/// What a question will probably read. They are only fetched ahead.
-pub fn likely_lookups(question: &Question, cluster: &Cluster, seal: &Certified) -> Vec<Lookup> {
-    let (program, scope) = (&**cluster.latest_program(), question.scope);
-    let (Some(head), Subject::Burst { pattern, .. } | Subject::WhyNot { pattern, .. }) =
-        (seal.fleet_notes(), &question.subject)
-    else {
-        return Vec::new();
-    };
-    if !program.is_recursive(pattern.table()) {
-        return Vec::new();
-    }
-    let is_why = matches!(question.subject, Subject::Burst { .. });
-    let keys = Slice::new(&[program], &pattern.keys_only().covering()).given();
-    let mut topics = NotesQuery { keys, ..NotesQuery::default() }.topics().concat();
-    topics.extend(cluster.only_program().is_none().then_some(Topic::Versions));
-    let from = if is_why { scope.from.minus_ms(1) } else { scope.to };
-    vec![Lookup { head, topics, from, to: scope.to }]
 }
 
 impl Reading {

@@ -181,8 +181,8 @@ impl<'w> Prover<'w> {
     fn ended_or_lost(&self, query: &NotesQuery) -> Vec<(NodeId, Unknown)> {
         let period = Scope { from: query.from, to: query.to, lookback_ms: 0 };
         let unknown = self.seal.rows().filter_map(|row| {
-            let node = row.head.signer;
-            let end = self.noted_until(node);
+            let (node, closed) = (row.head.signer, row.head.body.closed);
+            let end = if row.cut_off.is_empty() { closed } else { self.noted_until(node) };
             let doubts = self.verifier.doubts.get(&node).map_or(&[][..], Vec::as_slice);
             let may_lack = !(doubts.is_empty() && row.lost.is_empty())
                 && lost_spans(node, doubts, self.seal).any(|span| span.bears_on(&period));

@@ -2,12 +2,16 @@
 
 use std::panic::resume_unwind;
 use std::sync::Arc;
+use std::time::Duration;
 
+use foldhash::HashSet;
 use inquest_check::Cluster;
 use inquest_check::notes::{FleetFetch, Lookup};
-use inquest_find::Walk;
+use inquest_find::{Job, Walk};
 use inquest_net::{Request, Response};
+use inquest_roster::NodeId;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use super::{Fetched, HEAD_START, Notes, PATIENCE};
 use crate::hedge::{Race, Turn};
@@ -17,6 +21,7 @@ const MAX_ASKED: usize = 24;
 /// A notary that has sent this much may have had no room for more.
 const FULL_BYTES: usize = 8 << 20;
 const MAX_FULL_REPLIES: usize = 32;
+const MAX_WAIT: Duration = Duration::from_secs(15);
 
 /// One walk's fetches that are under way.
 pub(crate) struct Lookups {
@@ -24,20 +29,28 @@ pub(crate) struct Lookups {
     out: JoinSet<(FleetFetch, Fetched)>,
     /// Whether the walk has had nothing else to wait for since they began.
     is_idle: bool,
+    /// The nodes whose senders it has fetched ahead. None if no rule on its way takes a message from anyone.
+    receivers: Option<HashSet<NodeId>>,
 }
 
 impl Lookups {
     /// Begins with what the question will probably need.
     pub fn ahead_of(walk: &Walk, notes: Arc<Notes>) -> Self {
-        let mut lookups = Self { notes, out: JoinSet::new(), is_idle: false };
-        lookups.start(walk.cluster(), walk.likely_lookups());
+        let guesses = walk.guesses();
+        let receivers = guesses.meets_strangers().then(HashSet::default);
+        let mut lookups = Self { notes, out: JoinSet::new(), is_idle: false, receivers };
+        lookups.start(walk.cluster(), Vec::from_iter(guesses.for_trials()));
         lookups
     }
 
-    /// Begins on what the walk has lacked. Call it whenever that has made jobs, or none.
-    pub fn follow(&mut self, walk: &mut Walk, has_jobs: bool) {
-        let lookups = walk.take_lookups();
-        self.is_idle = !has_jobs && (self.is_idle || !lookups.is_empty());
+    /// Begins on what the walk has lacked, and on who has sent to the nodes of its new `jobs`.
+    pub fn follow(&mut self, walk: &mut Walk, jobs: &[Job], has_more: bool) {
+        let mut lookups = walk.take_lookups();
+        self.is_idle = jobs.is_empty() && !has_more && (self.is_idle || !lookups.is_empty());
+        if let Some(known) = &mut self.receivers {
+            let shown = jobs.iter().filter(|job| job.breadth() > 0).map(Job::node);
+            lookups.extend(walk.guesses().for_senders(shown.filter(|&node| known.insert(node))));
+        }
         self.start(walk.cluster(), lookups);
     }
 
@@ -72,9 +85,11 @@ impl Notes {
             (notary, self.client.call(notary, &request).await, trips)
         };
         let (mut race, mut again) = (Race::new(), 0);
+        let (mut silent, may_lie, began) = (Vec::new(), notaries.len() / 3, Instant::now());
         while let Some(wanted) = request.clone() {
             match race.turn(!notaries.is_empty()).await {
                 Turn::Start => notaries.pop().into_iter().for_each(|notary| {
+                    silent.push(notary);
                     race.start(
                         call(notary, wanted.clone(), fetched.round_trips + 1),
                         HEAD_START,
@@ -82,6 +97,7 @@ impl Notes {
                     )
                 }),
                 Turn::Reply((notary, Ok(Response::FleetNotes(pages)), trips)) => {
+                    silent.retain(|&it| it != notary);
                     let bytes: usize = pages.iter().map(|it| it.bytes.len()).sum();
                     (fetched.round_trips, fetched.bytes) =
                         (fetched.round_trips.max(trips), fetched.bytes + bytes);
@@ -97,8 +113,15 @@ impl Notes {
                         again += 1;
                     }
                 }
-                Turn::Reply(_) => {}
-                Turn::Over => break,
+                Turn::Reply((notary, ..)) => silent.retain(|&it| it != notary),
+                Turn::Over => {
+                    // So many that answer pings are busy, and are not all stalling.
+                    let busy = silent.iter().filter(|&&it| self.client.silence(it) < PATIENCE);
+                    if busy.count() <= may_lie || began.elapsed() > MAX_WAIT {
+                        break;
+                    }
+                    race.extend(PATIENCE);
+                }
             }
         }
         drop(race);
