@@ -26,7 +26,7 @@ fn a_liars_notes_hide_no_cause_that_the_logs_show() {
 
 #[test]
 fn a_complete_answer_beside_a_liar_has_the_same_vertices_under_a_later_seal() {
-    assert_eq!((0..8).flat_map(changes_with_the_seal).join("\n"), "");
+    assert_eq!((0..8).chain([1106]).flat_map(changes_with_the_seal).join("\n"), "");
 }
 
 #[test]

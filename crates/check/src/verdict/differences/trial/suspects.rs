@@ -52,7 +52,7 @@ impl Trial<'_> {
         for one in self.those(|it| it.place().is_some_and(|it| named.contains(&it.0))).ones() {
             let is_source = matches!(&self.trials.parts_of(one)[..],
                 [(_, Edit::Given(key, Some(_)))] if self.names.nodes_named(key).count() == 0);
-            if is_source && self.outcome(&self.trials.set_of([one]), &[])? != actual {
+            if is_source && self.without(&self.trials.set_of([one]))? != actual {
                 changed.extend(self.trials.changes()[one].place().map(|it| it.0));
             }
         }
