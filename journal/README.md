@@ -15,6 +15,8 @@ A patch beside an entry has the code that it discusses.
 - [Whole kinds of wrong causes](whole-kinds-of-wrong-causes.md)
 - [The listed wrong answers, by kind](the-listed-wrong-answers.md)
 - [The logs overrule the notes](logs-overrule-the-notes.md)
+- [Reading the notaries' log of notes](reading-the-fleets-notes.md)
+- [A late seal steered the search for leads](a-late-seal-steered-the-leads.md)
 - [Older saved answers keep their own excuses](no-general-excuse-for-older-proofs.md)
 - [A log says when its node was away](a-log-says-when-its-node-was-away.md)
 - [A node never gives up data on a timer](never-give-up-on-a-timer.md)

@@ -12,7 +12,7 @@
 | `sim` 47000000762 | `effects` of a link's new cost omits a send that cites it, and shows a renewal that does. The old cost, given in the same tick, would have led to that send too, so the judge is probably too strict. |
 | `sim` 47000001085 | It took over 120 s on a busy host. Not rerun. |
 | `sim` 20000002579 | It takes 300 s of CPU. |
-| An outside check of the promises, 5600411, at `d4342740` on a saturated host | No write was lost of 87,597. Two complete `why`s behind a liar had the same digest, lead and exit code, but the later, direct one had 30 more vertices, none verified, than the gateway's. Untraced; it may come from [following lost beliefs](logs-overrule-the-notes.md). |
+| An outside check of the promises, 5600411, at `d4342740` on a saturated host | No write was lost of 87,597. Two complete `why`s behind a liar had the same digest, lead and exit code, but the later one had 30 more vertices. [A bug with that symptom](a-late-seal-steered-the-leads.md) is mended. The run's answers were not kept, so it is not certain to be the same. |
 | The same, act `old-notaries` | It restores without marks or `--backup`, so all earlier answers turn partial, as designed. Two saved answers then disagreed with `check`, probably for the same reason. The act has not run with `inquest restore`. |
 | `history` 7310033, 7310063, 7320003 | `effects` of an origin ran out of time. Probably [mended](effects-ran-out-in-its-trials.md) with 7310088, and never reproduced. In the first, three links also lasted 18 s. |
 | `history` 7310064, 7310082, 7320002, 7320003 | A seventh copy, for up to 48 s. Untraced. |
@@ -24,6 +24,8 @@
 
 ## Read or seen once, and not attempted
 
+- Notes: after a `recover`, earlier times are read from the nodes' own chains, so a liar whose headers name other notes than it gave the notaries can then change a complete answer.
+  `why` at a liar does not show as a lead the loss of its backup route, if that came over a second before its false step.
 - Routers: a path that lost the selection upstream has the outcome `filtered`.
   Edits of route maps are always marked. [The runs](runs/new-incidents-on-real-daemons.md#what-is-left) have the rest.
 - Defaults: a gateway without a token answers a relay of its own user that adds no header, if that listens on a Unix socket or forks for each connection ([why](who-may-read.md)).

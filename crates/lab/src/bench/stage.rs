@@ -27,6 +27,8 @@ pub(super) struct Run {
     pub due: usize,
 }
 
+const KEPT_MINUTES: u64 = 60;
+
 impl Bench {
     pub(super) fn now(&self) -> Time {
         self.past.lock().as_ref().map_or_else(Time::now, |past| past.now())
@@ -71,7 +73,7 @@ impl Bench {
         try_join_all(runs).await
     }
 
-    /// All pages of the notaries' log under a seal. A stopped notary has the latest only in its journal.
+    /// The recent pages of the notaries' log under a seal. A stopped notary has the latest only in its journal.
     pub(super) async fn fleet_notes(&mut self, seal: &Seal) -> Result<Vec<Packed>> {
         let Some(head) = seal.header.notes() else { return Ok(Vec::new()) };
         let whole = [
@@ -83,8 +85,12 @@ impl Bench {
         ];
         let topics = self.lab.nodes().into_iter().map(Topic::Sent).chain(whole).collect();
         let cluster = Cluster::new(self.lab.rosters.clone())?;
-        let lookup = Lookup { head, topics, from: Time(0), to: seal.header.time };
-        let (mut fetch, mut all) = (FleetFetch::new(&cluster, vec![lookup]), Vec::new());
+        let lookup =
+            |from| Lookup { head, topics: Vec::clone(&topics), from, to: from.plus_ms(60_000) };
+        // A lookup reads only the snapshot before its start, and each of those lasts over a minute.
+        let starts = (0..KEPT_MINUTES).map(|minutes| seal.header.time.minus_ms(minutes * 60_000));
+        let lookups = starts.map(lookup).collect();
+        let (mut fetch, mut all) = (FleetFetch::new(&cluster, lookups), Vec::new());
         let mut notaries = self.notaries().to_vec();
         while let Some(request) = fetch.request(&cluster) {
             let notary = *notaries.last().context("no notary serves the fleet's notes")?;
