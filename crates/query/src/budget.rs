@@ -33,6 +33,9 @@ use crate::{AskError, Stage};
 
 /// So many tasks at once show that a question is large, before the nodes have done any of them.
 const WIDE_WAVE: usize = 600;
+/// `why` and `why-not` may ask that much of a large fleet once, and then be done. So they are large only with
+/// so many tasks in all, which take about half a second to check.
+const MANY_TASKS: usize = 6_000;
 /// One such wave may be all that a question needs. It queues for memory with large ones only past this.
 const MANY_CHECKS: usize = 10_000;
 
@@ -50,6 +53,8 @@ pub(crate) struct Budget<'a> {
     deadlines: Deadlines,
     pub lane: Lane,
     share: Share,
+    /// Whether it is a plain `why` or `why-not`, which are asked during an incident.
+    is_urgent: bool,
 }
 
 /// The time of one attempt runs until this is dropped, and then all its work ends.
@@ -74,7 +79,8 @@ impl Budgets {
         if matches!(question.subject, Subject::Find { .. }) {
             lane.set_large();
         }
-        Budget { shared: self, deadlines, lane, share: Share::default() }
+        let is_urgent = matches!(question.subject, Subject::Burst { .. } | Subject::WhyNot { .. });
+        Budget { shared: self, deadlines, lane, share: Share::default(), is_urgent }
     }
 }
 
@@ -92,8 +98,10 @@ impl<'a> Budget<'a> {
     }
 
     /// Whether these jobs, which are about to go out, show that the question is large.
-    pub fn note_wave(&self, jobs: &[Job]) -> bool {
-        let is_wide = jobs.iter().map(Job::breadth).sum::<usize>() > WIDE_WAVE;
+    pub fn note_wave(&self, walk: &Walk, jobs: &[Job]) -> bool {
+        let tasks: usize = jobs.iter().map(Job::breadth).sum();
+        let is_wide =
+            tasks > WIDE_WAVE && (!self.is_urgent || tasks + walk.progress() > MANY_TASKS);
         if is_wide {
             self.lane.set_large();
         }

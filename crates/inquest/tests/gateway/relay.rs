@@ -78,8 +78,7 @@ fn a_relay_that_changes_a_byte_cannot_change_an_answer() {
     }));
     let digest = relayed(&gateway, || why(&cluster, &at, &url)).ok().answer().digest;
     let (length, before) = (length.load(Relaxed), gateway.metric("relayed_questions_total"));
-    for (first, every) in (0..length).step_by(length / 40).zip([length, 1_000].into_iter().cycle())
-    {
+    let forge = |first: usize, every: usize| {
         let url = gateway.behind(in_relay(move |place, bytes| {
             let is_forged = |at: usize| at.checked_sub(first).is_some_and(|it| it % every == 0);
             (place..).zip(bytes).filter(|it| is_forged(it.0)).for_each(|(_, byte)| *byte ^= 1);
@@ -89,7 +88,14 @@ fn a_relay_that_changes_a_byte_cannot_change_an_answer() {
         assert!(matches!(ran.code, 0 | 3), "byte {first}: {ran}");
         assert!(ran.answer().faults.is_empty(), "byte {first}: {ran}");
         assert!(ran.code == 3 || ran.answer().digest == digest, "byte {first}: {ran}");
-    }
+    };
+    // A reply that is lost is waited for, so several commands run at once.
+    std::thread::scope(|scope| {
+        for (turn, every) in (0..4).zip([length, 1_000].into_iter().cycle()) {
+            let places = (0..length).step_by(length / 40).skip(turn).step_by(4);
+            scope.spawn(move || places.for_each(|first| forge(first, every)));
+        }
+    });
     assert!(gateway.metric("relayed_questions_total") > before);
 }
 
