@@ -112,7 +112,8 @@ impl Lab {
         patience: Duration,
     ) -> Result<bool> {
         let started = Instant::now();
-        while self.progress(coordinator, job).await?.finished < tasks {
+        // On a starved machine, a hub may not answer for a while.
+        while !self.progress(coordinator, job).await.is_ok_and(|it| it.finished >= tasks) {
             if started.elapsed() > patience {
                 return Ok(false);
             }

@@ -1,6 +1,6 @@
 //! Routing incidents. Each has a prefix of its own, and the oracle says which nodes it touches.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -80,6 +80,11 @@ impl Change {
 
     fn moves_every_prefix(self) -> bool {
         matches!(self, Self::CutLink(_) | Self::RaiseCost(_) | Self::Kill(_))
+    }
+
+    /// Whether its news travels along the new routes, and not the old ones.
+    fn brings_routes(self) -> bool {
+        matches!(self, Self::BetterOrigin | Self::DropFilter(..))
     }
 
     fn hits(self, route: &Route) -> bool {
@@ -201,6 +206,9 @@ impl Bench {
         let mut after: Vec<_> = all.plots.iter().map(due).collect();
         let (_, settled) = self.sight(&mut after.iter_mut().flatten().collect::<Vec<_>>()).await?;
 
+        for plot in all.plots.iter_mut().filter(|plot| plot.change.brings_routes()) {
+            self.confirm_reach(plot, &all.oracle.routes(plot.prefix)).await;
+        }
         let covered = self.covered(all).await?;
         let (faithful, mut incidents, mut spoiled) = (self.truth.carriers(), Vec::new(), 0);
         for (index, (plot, after)) in all.plots.iter().zip(&after).enumerate() {
@@ -296,7 +304,30 @@ impl Bench {
         if !watched.is_empty() {
             self.sight(&mut watched).await?;
         }
+        for (&index, before) in plots.iter().zip(&before) {
+            if !all.plots[index].change.brings_routes() {
+                self.confirm_reach(&mut all.plots[index], before).await;
+            }
+        }
         Ok(inputs)
+    }
+
+    /// A liar is not reached after all if its next hop in `routes` really routes through a liar, as
+    /// when a false offer has drawn it. Then no correct log has the news on its way there.
+    async fn confirm_reach(&self, plot: &mut Plot, routes: &Routes) {
+        let faithful = self.truth.carriers();
+        let misleads = |node: NodeId| faithful.binary_search(&node).is_err();
+        let upstream = |liar: NodeId| {
+            let route = routes[liar.index()].as_ref().filter(|_| misleads(liar))?;
+            Some(node_id(route.next_hop))
+        };
+        let hops = plot.reached.iter().filter_map(|&node| upstream(node));
+        let wanted: BTreeMap<_, _> = hops.map(|hop| (hop, vec![plot.prefix])).collect();
+        let replies = self.routes_held(wanted).await;
+        plot.reached.retain(|&node| {
+            let held = upstream(node).and_then(|hop| replies.get(&hop)?.1.get(&plot.prefix));
+            !held.is_some_and(|route| route.path.iter().any(|&hop| misleads(node_id(hop))))
+        });
     }
 
     /// Draws the nodes to be asked, liars included, from all that the change touches.
