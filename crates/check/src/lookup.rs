@@ -4,7 +4,9 @@
 use std::ops::{Deref, Range};
 use std::sync::OnceLock;
 
-use inquest_log::{BlockInfo, Key, Log, Probe, Reach, Read, Record, Searched, Unread, Version};
+use inquest_log::{
+    BlockInfo, Key, LinkKey, Log, Placed, Probe, Reach, Read, Record, Searched, Unread, Version,
+};
 use inquest_roster::{NodeId, Position, Time};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,7 @@ pub enum Lookup {
     Page(Probe),
     Rules { position: Position },
     Resets { peer: Option<NodeId>, positions: Range<Position>, limit: usize },
+    Senders { before: Position },
 }
 
 /// A [`Log`] that notes the first call to find it malformed. Every call that a query makes needs a
@@ -60,6 +63,7 @@ impl Lookup {
                 log.changes_within(&prefix, positions, limit, reach).map(drop)
             }
             Self::Resets { peer, positions, limit } => log.resets(peer, positions, limit).map(drop),
+            Self::Senders { before } => log.senders(before).map(drop),
             Self::Page(probe) => log.probe(&probe),
             Self::Rules { position } => view.rules_at(position).map(drop),
         }
@@ -88,6 +92,32 @@ impl<'a> Reader<'a> {
 
     pub fn standing(&self, position: Position, as_of: Position) -> Read<Record> {
         self.note(self.log.standing(position, as_of), || Lookup::Standing { position, as_of })
+    }
+
+    pub fn placed(&self, position: Position) -> Read<Placed> {
+        self.note(self.log.placed(position), || Lookup::Record { position })
+    }
+
+    pub fn is_flush(&self, position: Position) -> Read<bool> {
+        self.note(self.log.is_flush(position), || Lookup::Record { position })
+    }
+
+    /// See [`Log::record_under`]. Only a check that cannot convict anybody may rest on this.
+    pub fn record_under(&self, key: &[u8], position: Position) -> Read<Record> {
+        let read = self.log.record_under(key, position);
+        self.note(read, || {
+            let block = self.log.block_at(position).ok().filter(|block| block.is_filed);
+            let probe = block.map(|block| Probe::of_filed(block.number, key, position));
+            let shows = |probe: &Probe| self.log.probe(probe).is_err();
+            probe.filter(shows).map_or(Lookup::Record { position }, Lookup::Page)
+        })
+    }
+
+    /// As `standing`, for a record that the index has under `key`. It reads as `record_under` does.
+    pub fn standing_under(&self, key: &[u8], position: Position, as_of: Position) -> Read<Record> {
+        let copy =
+            self.note(self.log.copy(position, as_of), || Lookup::Standing { position, as_of });
+        copy?.map_or_else(|| self.record_under(key, position), Ok)
     }
 
     pub fn block(&self, number: u64) -> Read<BlockInfo> {
@@ -125,6 +155,18 @@ impl<'a> Reader<'a> {
     pub fn state(&self, prefix: &[u8], before: Position) -> Read<Vec<Version>> {
         let lookup = || Lookup::State { prefix: prefix.into(), before };
         self.note(self.log.state(prefix, before), lookup)
+    }
+
+    /// A flaw that `state` meets too is named by that, which earlier releases can check.
+    pub fn senders(&self, before: Position) -> Read<Vec<NodeId>> {
+        self.note(self.log.senders(before), || {
+            match self.log.state(&LinkKey::Incoming.prefix(), before) {
+                Err(Unread::Malformed(_)) => {
+                    Lookup::State { prefix: LinkKey::Incoming.prefix(), before }
+                }
+                _ => Lookup::Senders { before },
+            }
+        })
     }
 
     pub fn last_change(

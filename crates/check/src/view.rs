@@ -9,7 +9,7 @@ use inquest_log::{
     Unread, Version,
 };
 use inquest_roster::short::Short;
-use inquest_roster::{NodeId, Position, Signed, Time, Timing};
+use inquest_roster::{Format, NodeId, Position, Signed, Time, Timing};
 use inquest_rules::{Cause, Facts, Pattern, Program, Tuple};
 use itertools::Itertools;
 use parking_lot::RwLock;
@@ -94,12 +94,13 @@ impl Link {
 
 impl<'a> View<'a> {
     pub fn new(cluster: &'a Cluster, head: &'a Signed<Head>, pages: &'a dyn Pages) -> Self {
-        let newer = cluster.rosters().first_in(inquest_roster::Format::Third);
+        let first_in = |format| cluster.rosters().first_in(format);
+        let log = Log::new(&head.body, pages).with_supplements_from(first_in(Format::Third));
         Self {
             cluster,
             head,
             pages,
-            log: Reader::new(Log::new(&head.body, pages).with_supplements_from(newer)),
+            log: Reader::new(log.with_filed_from(first_in(Format::Fifth))),
             floor: 0,
             memo: Memo::default(),
         }
@@ -291,7 +292,7 @@ impl<'a> View<'a> {
         let mut cursor = Cursor { session: span.session, until: span.until };
         // Once a batch has ended, a message that is not logged has been dropped.
         if span.count > 0 && self.next_sender(before)? == Some(peer) {
-            let step = self.log.record(before.saturating_sub(1))?.step;
+            let step = self.log.placed(before.saturating_sub(1))?.step;
             if step == position {
                 cursor.until = span.from;
             } else if step > position {
@@ -355,9 +356,9 @@ impl<'a> View<'a> {
 
     /// The first position after the step that `position` is in.
     pub fn step_end(&self, position: Position) -> Read<Position> {
-        let step = self.log.record(position)?.step;
+        let step = self.log.placed(position)?.step;
         let block_end = self.log.block_at(position)?.positions.end;
-        let in_step = |offset| Ok(self.log.record(position + offset)?.step == step);
+        let in_step = |offset| Ok(self.log.placed(position + offset)?.step == step);
         Ok(position + gallop(block_end.saturating_sub(position), in_step)?)
     }
 }

@@ -137,7 +137,9 @@ impl IndexAudit {
             if prints.is_empty() {
                 self.index.begin(&records[0]);
             }
-            prints.extend(records.iter().map(|record| Print::of(record, &mut scratch)));
+            // A filed block's run is its records.
+            let print = if block.info.is_filed { Print::of_filed } else { Print::of };
+            prints.extend(records.iter().map(|record| print(record, &mut scratch)));
             each(records)
         })?;
 
@@ -147,7 +149,7 @@ impl IndexAudit {
             for (index, row) in rows.iter().enumerate() {
                 let (print, before) =
                     (&mut prints[(row.position - start) as usize], row.position + 1);
-                if !print.tick_off(row.key, row.live) {
+                if !block.info.is_filed && !print.tick_off(row.key, row.live) {
                     wrong.get_or_insert_with(|| Discrepancy { before, ..surplus(row) });
                 } else if mask & space_bit(row.key) == 0 {
                     wrong.get_or_insert_with(|| Discrepancy { before, ..hidden(row) });

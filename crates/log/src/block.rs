@@ -1,19 +1,25 @@
 //! Whole blocks, as witnesses copy and check them.
 
 use std::cell::RefCell;
+use std::sync::Arc;
 
 use inquest_roster::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::branch::Child;
 use crate::directory::leaf::Bucket;
+use crate::filed::Filed;
+use crate::filed::reader::{InOrder, MISFILED, MISPLACED, STRAY};
 use crate::header::{Located, Part};
 use crate::history::Summary;
+use crate::page::Kind;
 use crate::pages::fetch;
 use crate::probe::{Place, Probe, Target};
-use crate::rows::Rows;
+use crate::rows::{Row, Rows};
 use crate::tree::{Leaf, Separator, Tree};
-use crate::{BlockInfo, Head, Log, Packed, PageId, PageRef, PageSet, Pages, Read, Record, Unread};
+use crate::{
+    BlockInfo, Entry, Head, Log, Packed, PageId, PageRef, PageSet, Pages, Read, Record, Unread,
+};
 
 /// The most that a block's pages may unpack to.
 pub const MAX_CONTENT_BYTES: usize = 512 << 20;
@@ -46,7 +52,12 @@ pub struct Opened<'a> {
     pages: &'a dyn Pages,
     /// The leaf that was read last.
     place: RefCell<Place>,
+    /// The leaves of a filed block, each with the first entry of the next, from when its records have been
+    /// read until its run has.
+    filed: RefCell<Option<Arc<FiledLeaves>>>,
 }
+
+type FiledLeaves = Vec<(Filed, Option<Separator>)>;
 
 impl Block {
     /// Checks that the pages are exactly those of the head's last block, none missing or stray.
@@ -125,7 +136,13 @@ impl Opened<'_> {
         let (mut sound, Some(tree)) = (Vec::new(), self.located.tree(part, self.pages)) else {
             return Vec::new();
         };
+        let mut filed = InOrder::new(self.located.clone().into(), self.pages);
         tree.sound_leaves(&mut |leaf| {
+            if tree.kind == Kind::Sequence {
+                let Ok(sequence) = tree.sequence(&leaf) else { return };
+                let positions = sequence.first..sequence.end();
+                return sound.extend(positions.flat_map(|at| filed.record(sequence, at)));
+            }
             let mut records = Vec::new();
             let extent = leaf.page.stream(tree.kind, &mut records);
             if extent.and_then(|extent| tree.check(&leaf, &extent)).is_ok() {
@@ -146,6 +163,9 @@ impl Opened<'_> {
         part: Part,
         mut each: impl FnMut(&[Record]) -> Read<()>,
     ) -> Read<()> {
+        if part == Part::Records && self.info.is_filed {
+            return self.filed_records(each);
+        }
         let mut records = Vec::new();
         self.leaves(part, |tree, leaf| {
             records.clear();
@@ -156,12 +176,77 @@ impl Opened<'_> {
         })
     }
 
+    /// Reads all leaves, and then shows their records in order, a few at a time. Unless this fails, the own run
+    /// has just those records that have a key.
+    fn filed_records(&self, mut each: impl FnMut(&[Record]) -> Read<()>) -> Read<()> {
+        const AT_A_TIME: usize = 64;
+        let (leaves, mut filed) = (self.filed_leaves()?, 0);
+        self.filed.replace(Some(leaves.clone()));
+        let blank = Record { position: 0, time: self.info.opened, step: 0, entry: Entry::Flush };
+        let mut records = vec![blank; self.info.positions.clone().take(AT_A_TIME).count()];
+        self.leaves(Part::Records, |tree, leaf| {
+            let sequence = tree.sequence(leaf)?;
+            self.place.borrow().check_start(tree, sequence.first)?;
+            for first in (sequence.first..sequence.end()).step_by(AT_A_TIME) {
+                let records = &mut records[..AT_A_TIME.min((sequence.end() - first) as usize)];
+                for (position, record) in (first..).zip(&mut *records) {
+                    self.place.borrow_mut().position = position;
+                    let Some(place) = sequence.at(position).and_then(|it| it.1.checked_sub(1))
+                    else {
+                        *record = sequence.unfiled_record(position);
+                        continue;
+                    };
+                    let (leaf, _) = leaves.get(place as usize).ok_or(MISPLACED)?;
+                    leaf.read_into(sequence.place_in(leaf, position)?, record).ok_or(MISFILED)?;
+                    filed += 1;
+                }
+                each(records)?;
+            }
+            Ok(())
+        })?;
+        let entries: usize = leaves.iter().map(|(leaf, _)| leaf.rows.len()).sum();
+        if entries == filed { Ok(()) } else { Err(STRAY) }
+    }
+
+    fn filed_leaves(&self) -> Read<Arc<FiledLeaves>> {
+        if let Some(known) = self.filed.take() {
+            return Ok(known);
+        }
+        let (mut leaves, mut room) = (Vec::new(), self.info.positions.clone().count());
+        self.leaves(Part::Own, |tree, leaf| {
+            let (filed, extent) = leaf.page.stream_filed()?;
+            tree.check(leaf, &extent)?;
+            leaves.push((filed, leaf.next.clone()));
+            room = room.checked_sub(extent.count).ok_or(STRAY)?;
+            Ok(())
+        })?;
+        Ok(leaves.into())
+    }
+
+    /// The first entry of a filed block's own run that is not the record at its position. There is one.
+    fn first_stray(&self, log: &Log) -> Read<Place> {
+        let found = self.leaves(Part::Own, |tree, leaf| {
+            tree.rows(leaf)?.iter().try_for_each(|Row { key, position, .. }| {
+                self.place.replace(Place { part: Part::Own, key: key.into(), position });
+                log.check_filed(&self.located, key, position)
+            })
+        });
+        match found {
+            Ok(()) | Err(Unread::Malformed(_)) => Ok(self.place.borrow().clone()),
+            Err(unread) => Err(unread),
+        }
+    }
+
     /// Shows each leaf of a run, once it is checked, with the first entry of the next.
     pub(crate) fn run(
         &self,
         part: Part,
         mut each: impl FnMut(&Rows, Option<&Separator>) -> Read<()>,
     ) -> Read<()> {
+        if part == Part::Own && self.info.is_filed {
+            let leaves = self.filed_leaves()?;
+            return leaves.iter().try_for_each(|(leaf, next)| each(&leaf.rows, next.as_ref()));
+        }
         let mut rows = Rows::default();
         self.leaves(part, |tree, leaf| {
             rows.clear();
@@ -190,13 +275,16 @@ impl<'a> Log<'a> {
         let (peaks, located) = self.numbered(number)?;
         let (info, previous) = (located.info.clone(), peaks.summary());
         let place = RefCell::new(Place::start(Part::Records));
-        Ok(Opened { info, previous, located, pages: self.pages, place })
+        Ok(Opened { info, previous, located, pages: self.pages, place, filed: RefCell::default() })
     }
 
     /// If any page of the block is malformed, the short way there.
     pub fn find_flaw(&self, number: u64) -> Read<Option<Probe>> {
         let (outcome, at) = match self.open(number) {
-            Ok(block) => (block.verify(), block.place.into_inner()),
+            Ok(block) => match block.verify() {
+                Err(STRAY) => (Err(STRAY), block.first_stray(self)?),
+                outcome => (outcome, block.place.into_inner()),
+            },
             Err(unread) => (Err(unread), Place::start(Part::Records)),
         };
         match outcome {

@@ -64,6 +64,14 @@ pub(crate) fn separators(children: &[Child]) -> Vec<u8> {
         }
         last = child;
     }
+    // Filed leaves are numbered from 1.
+    if all != 0 && last.first.step != 0 {
+        let numbers = children.iter().map(|child| child.first.step);
+        numbers.fold(0, |last, number| {
+            out.delta(number, last);
+            number
+        });
+    }
     out
 }
 
@@ -89,6 +97,13 @@ pub(crate) fn decode(mut input: Input) -> Option<Vec<Child>> {
         let ascends = index == 0 || !first.is_at_most(&last.first.key, last.first.position);
         (ascends && first.key.len() <= u16::MAX.into()).then_some(())?;
         last = child;
+    }
+    if all != 0 && !input.is_empty() {
+        let mut number = 0;
+        for child in &mut children {
+            number = input.delta(number).filter(|&number| number > 0)?;
+            child.first.step = number;
+        }
     }
     (input.is_empty() && spaces(&children) == all).then_some(children)
 }

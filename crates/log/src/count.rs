@@ -13,9 +13,10 @@ use crate::directory::topic::Topic;
 use crate::filing::{Stretch, space_bit, unfiled};
 use crate::header::Part;
 use crate::page::{Kind, WRONG_KIND};
+use crate::run::Positions;
 use crate::tree::Tree;
 use crate::wire::Input;
-use crate::{Key, Log, Read, Unread, run};
+use crate::{Key, Log, Read, Unread, filed, run};
 
 /// The most keys that one count keeps in memory.
 const MAX_KEYS: usize = 1 << 21;
@@ -110,8 +111,13 @@ impl Tally {
                 }
                 Some(())
             };
-            let entries = leaf.strip_prefix(&[Kind::Run as u8]).ok_or(WRONG_KIND)?;
-            run::scan(Input(entries), scratch, entry)
+            let rest = Input(leaf.strip_prefix(&[run.kind as u8]).ok_or(WRONG_KIND)?);
+            let entries = match run.kind {
+                Kind::Filed => filed::entries_of(rest).map(|it| (it.1, Positions::BY_SPACE)),
+                _ => Some((rest, Positions::BY_LAST)),
+            };
+            entries
+                .and_then(|(entries, bases)| run::scan(entries, bases, scratch, entry))
                 .ok_or(Unread::Malformed("a run does not decode"))?;
             for (key, count) in counted.drain(..).filter(|(_, count)| count.changes > 0) {
                 found.entry(key).or_default().add(count);

@@ -28,6 +28,14 @@ pub(crate) fn unfiled(filed: &[u8]) -> Key {
     key
 }
 
+/// The same, as parts to be joined.
+#[inline]
+pub(crate) fn parts(filed: &[u8]) -> [&[u8]; 3] {
+    let (front, rest) = filed.split_at(leading(filed).len());
+    let (space, back) = rest.split_at(rest.len().min(1));
+    [space, front, back]
+}
+
 /// The bit of a filed key's space, modulo 64. The empty key has them all.
 #[inline]
 pub(crate) fn space_bit(filed: &[u8]) -> u64 {
@@ -74,6 +82,11 @@ impl Stretch {
         Self { start: Short::new(), space, spaces, length: 0..=usize::MAX }
     }
 
+    /// Whether it is just the key `start`.
+    pub fn is_one_key(&self) -> bool {
+        self.length.start() == self.length.end()
+    }
+
     /// The union of their [`space_bit`]s.
     pub fn spaces(&self) -> u64 {
         self.spaces
@@ -89,6 +102,15 @@ impl Stretch {
 #[inline]
 pub(crate) fn space(filed: &[u8]) -> Option<u8> {
     Some(filed[place(*filed.first()?, filed.len() - 1)])
+}
+
+/// The last byte of a filed key as it was before it was filed, or 0.
+#[inline]
+pub(crate) fn last_byte(filed: &[u8]) -> u8 {
+    match *filed {
+        [.., last, _] if leading(filed).len() + 1 == filed.len() => last,
+        _ => filed.last().copied().unwrap_or(0),
+    }
 }
 
 /// The bytes of a filed key that come before its space.

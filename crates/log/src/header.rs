@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::directory::Directory;
 use crate::page::Kind;
 use crate::pages::require;
-use crate::ticks::{Dates, Ticks};
+use crate::ticks::{Dates, Flushes, Ticks};
 use crate::tree::{Top, Tree};
-use crate::{PageRef, Pages, Read};
+use crate::{PageRef, Pages, Read, filed};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockInfo {
@@ -25,6 +25,8 @@ pub struct BlockInfo {
     /// The hash of the header page.
     pub hash: Hash,
     pub has_snapshot: bool,
+    /// Whether its records lie by key, and not by position.
+    pub is_filed: bool,
     /// Where the state last started empty: 0, or the position of an `Entry::Lost`.
     pub origin: Position,
 }
@@ -53,6 +55,9 @@ pub(crate) struct Header {
 pub(crate) struct Supplement {
     #[serde(skip)]
     pub ticks: Ticks,
+    /// Set in a [filed](crate::filed) block.
+    #[serde(skip)]
+    pub flushes: Option<Flushes>,
     /// None in a block without records.
     pub directory: Option<Directory>,
     /// The latest page of notes, or [`PageRef::NONE`]. It must come last: see [`hash_of`](crate::page::hash_of).
@@ -65,6 +70,7 @@ pub(crate) enum Tagged {
     Reserved(Never),
     Plain(Supplement),
     WithTicks(Ticks, Supplement),
+    Filed(Ticks, Flushes, Supplement),
 }
 
 impl From<Tagged> for Supplement {
@@ -72,6 +78,7 @@ impl From<Tagged> for Supplement {
         match tagged {
             Tagged::Plain(supplement) => supplement,
             Tagged::WithTicks(ticks, rest) => Self { ticks, ..rest },
+            Tagged::Filed(ticks, flushes, rest) => Self { ticks, flushes: Some(flushes), ..rest },
         }
     }
 }
@@ -179,6 +186,9 @@ impl Located {
         let directory = supplement.as_ref().and_then(|it| it.directory.as_ref());
         let fits = directory.is_none_or(|it| !empty && it.fits(&info.positions, epoch));
         require(fits, "a directory does not fit its block")?;
+        info.is_filed = supplement.as_ref().is_some_and(|it| it.flushes.is_some());
+        let is_small = info.positions.end - start <= filed::MAX_BLOCK_RECORDS;
+        require(is_small || !info.is_filed, "a filed block has too many records")?;
         info.has_snapshot = matches!(digest, Digest::Snapshot { .. });
         Ok(Self { info, header, supplement, epoch, digest })
     }
@@ -189,6 +199,8 @@ impl Located {
 
     pub fn tree<'a>(&self, part: Part, pages: &'a dyn Pages) -> Option<Tree<'a>> {
         let (kind, start) = match (part, self.digest) {
+            (Part::Records, _) if self.info.is_filed => (Kind::Sequence, self.info.positions.start),
+            (Part::Own, _) if self.info.is_filed => (Kind::Filed, self.info.positions.start),
             (Part::Records, _) => (Kind::Records, self.info.positions.start),
             (Part::Own, _) => (Kind::Run, self.info.positions.start),
             (Part::Digest, Digest::Merged { from, .. }) => (Kind::Run, from),

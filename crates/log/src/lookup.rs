@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use inquest_roster::short::{order, same};
 use inquest_roster::{NodeId, Position};
+use inquest_rules::Tuple;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::skip::{Advice, At, Skips};
@@ -14,7 +15,7 @@ use crate::header::{Digest, Located, Part};
 use crate::index::MAX_RUNS;
 use crate::pages::require;
 use crate::rows::Row;
-use crate::tree::{Leaf, Tree};
+use crate::tree::{Leaf, Tree, Wanted};
 use crate::{Key, LinkKey, Log, Read, Unread};
 
 /// What a visit to a leaf counts for against the limit on entries.
@@ -59,6 +60,15 @@ impl Log<'_> {
         let mut versions = Walk::new(self, (prefix, false), before, None)?.last_of_each()?;
         versions.retain(|version| version.live);
         Ok(versions)
+    }
+
+    /// The peers from which a session is open, in order. It goes by where sessions start and end, and so reads far less of
+    /// a filed block than `state` would.
+    pub fn senders(&self, before: Position) -> Read<Vec<NodeId>> {
+        let mut walk = Walk::new(self, (&LinkKey::Incoming.prefix(), false), before, None)?;
+        walk.only_sessions = true;
+        let open = walk.last_of_each()?.into_iter().filter(|version| version.live);
+        Ok(open.map(|link| Tuple::new(&link.key, &[]).peer()).collect())
     }
 
     /// None unless the key is live.
@@ -141,6 +151,7 @@ impl Log<'_> {
                 next = latest.map_or(from, |latest| latest.max(earliest));
             }
             if next > start {
+                walk.only_last = limit - found.len() == 1;
                 walk.scan(&block, Part::Own, |row| {
                     found.extend(wanted.contains(&row.position).then(|| Version::of(row)));
                 })?;
@@ -168,6 +179,7 @@ impl Log<'_> {
         let prefix = peer.map_or(LinkKey::Incoming.prefix(), |peer| LinkKey::Incoming.of(peer));
         let mut walk = Walk::new(self, (&prefix, false), positions.end, Some(positions.start))?;
         walk.skips = Skips::new(Topic::of_resets(&prefix), false);
+        walk.only_sessions = true;
         let mut found = Vec::new();
         while walk.cursor > walk.floor && found.len() < limit {
             let block = self.locate(walk.cursor - 1)?;
@@ -204,6 +216,9 @@ struct Walk<'a> {
     runs_left: Option<usize>,
     budget: usize,
     skips: Skips,
+    /// See [`Wanted`].
+    only_last: bool,
+    only_sessions: bool,
 }
 
 impl<'a> Walk<'a> {
@@ -222,18 +237,15 @@ impl<'a> Walk<'a> {
         let keys = if is_whole_key { Stretch::of_key } else { Stretch::of_prefix }(prefix);
         let skips = Skips::new(Topic::of_prefix(prefix), is_whole_key || floor.is_none());
         let floor = floor.unwrap_or(0);
-        Ok(Self { log, keys, cursor, floor, runs_left, budget: log.limit, skips })
+        let (budget, only_last, only_sessions) = (log.limit, false, false);
+        Ok(Self { log, keys, cursor, floor, runs_left, budget, skips, only_last, only_sessions })
     }
 
     fn last_of_key(mut self) -> Read<Option<Version>> {
         while let Some((block, part, from)) = self.next_run()? {
             if let Some(tree) = self.tree(&block, part) {
                 let (key, last) = (&*self.keys.start, self.cursor - 1);
-                let (leaves, run) = (&self.log.leaves, (tree.block, part));
-                let leaf = match leaves.find(run, |leaf| leaf.is_floor(key, last)) {
-                    Some(leaf) => leaf,
-                    None => leaves.keep(run, &tree, tree.floor(key, last)?)?,
-                };
+                let leaf = self.log.leaves.floor(part, &tree, key, last)?;
                 let rows = leaf.rows()?;
                 let is_before =
                     |row: Row| order(row.key, key).then(row.position.cmp(&last)).is_le();
@@ -250,6 +262,7 @@ impl<'a> Walk<'a> {
 
     fn last_of_each(mut self) -> Read<Vec<Version>> {
         let mut found: Vec<Version> = Vec::new();
+        self.only_last = !self.only_sessions;
         while let Some((block, part, from)) = self.next_run()? {
             let (had, before) = (found.len(), self.cursor);
             self.scan(&block, part, |row| {
@@ -317,11 +330,14 @@ impl<'a> Walk<'a> {
         relevant.then(|| block.tree(part, self.log.pages))?
     }
 
-    /// Visits the run's entries for the keys, with those of one key together and in order.
+    /// Visits the run's entries for the keys, with those of one key together and in order. It may pass over
+    /// some that the walk has no use for.
     fn scan(&mut self, block: &Located, part: Part, mut visit: impl FnMut(Row)) -> Read<()> {
         let Some(tree) = self.tree(block, part) else { return Ok(()) };
         let (keys, leaves, run) = (&self.keys, &self.log.leaves, (tree.block, part));
         let (budget, pages) = (&mut self.budget, self.log.pages);
+        let (only_last, only_sessions) = (self.only_last, self.only_sessions);
+        let wanted = Wanted { positions: self.floor..self.cursor, only_last, only_sessions };
         let mut read = |leaf: &Leaf| {
             let (rows, mut passed) = (leaf.rows()?, 0);
             let start = rows.partition_point(|row| order(row.key, &keys.start).is_lt());
@@ -338,9 +354,11 @@ impl<'a> Walk<'a> {
             spend(budget, LEAF_COST)
         };
         match leaves.find(run, |leaf| leaf.covers(keys)) {
-            Some(leaf) if leaf.may_have(keys) => read(&leaf),
+            Some(leaf) if tree.would_visit(&leaf, (keys, &wanted)) => read(&leaf),
             Some(_) => Ok(()),
-            None => tree.leaves(keys, &mut |leaf| read(&*leaves.keep(run, &tree, leaf)?)),
+            None => {
+                tree.leaves((keys, &wanted), &mut |leaf| read(&*leaves.keep(run, &tree, leaf)?))
+            }
         }
     }
 }

@@ -6,6 +6,7 @@ use crate::codec::put_body;
 use crate::directory::Directory;
 use crate::directory::recent::Unlisted;
 use crate::directory::topic::Listed;
+use crate::filed::open::Unfiled;
 use crate::filing::unfiled;
 use crate::header::{Contents, Digest, Header, Supplement, Tagged};
 use crate::history::{Peaks, Summary, peaks_of};
@@ -14,7 +15,7 @@ use crate::notes::{self, Plan};
 use crate::page::{Kind, content_of, hash_of};
 use crate::rows::Row;
 use crate::tape::Tape;
-use crate::ticks::{TickWriter, Ticks};
+use crate::ticks::{Flushes, TickWriter, Ticks};
 use crate::writer::{ChunkTree, PageWriter};
 use crate::{Block, Extension, Head, Log, Packed, PageId, PageRef, Read, Record};
 
@@ -43,6 +44,9 @@ pub struct Packer {
     peaks: Peaks,
     index: Index,
     chunks: ChunkTree,
+    /// Has the open block's records in place of `chunks`, for as long as that can be filed.
+    unfiled: Unfiled,
+    files_blocks: bool,
     ticks: TickWriter,
     out: PageWriter,
     next: Position,
@@ -117,6 +121,7 @@ impl Packer {
             packer.active = block.info.closed;
             packer.directory = block.directory().cloned();
             packer.is_supplemented = block.supplement.is_some();
+            packer.files_blocks = block.info.is_filed;
             let merged = packer.index.merged().filter(|_| matches!(block.digest, Digest::None));
             packer.owed_merge = merged.map(|(from, _)| from);
         }
@@ -155,6 +160,12 @@ impl Packer {
     /// unless this goes on from a block that is not.
     pub fn set_supplemented(&mut self, is_supplemented: bool) {
         self.is_supplemented = is_supplemented;
+    }
+
+    /// Whether blocks are filed, as under roster format 5, from the next that gets its first record. One that
+    /// is very large is not. They are not, unless this goes on from a block that is.
+    pub fn set_filed(&mut self, is_filed: bool) {
+        self.files_blocks = is_filed;
     }
 
     /// Hashes are the same without compression, as long as no block comes near its limit.
@@ -205,7 +216,7 @@ impl Packer {
         self.append(record, true);
     }
 
-    /// Appends a record that lookups will not find. Only a liar has a use for this.
+    /// Appends a record that lookups will not find, so its block is not filed. Only a liar has a use for this.
     #[doc(hidden)]
     pub fn push_unindexed(&mut self, record: &Record) {
         self.append(record, false);
@@ -225,6 +236,14 @@ impl Packer {
         self.push(record);
         self.unlisted
             .extend(record.entry.key().map(|(key, live)| (Listed::under(&key, live), how)));
+    }
+
+    /// Files a second record, of another key, under a position of the open block, which is filed. It comes after
+    /// any other of its key. Only a liar has a use for this.
+    #[doc(hidden)]
+    pub fn push_stray(&mut self, record: &Record) {
+        self.index.push(record);
+        self.unfiled.strays.push(record.clone());
     }
 
     /// Leaves a record of a closed block out of all later merged runs and snapshots. Only a liar has a
@@ -259,7 +278,7 @@ impl Packer {
         pages.insert(0, Packed::new(PageId::new(number, 0), &root));
         pages.append(&mut self.out.pages);
 
-        self.head = self.peaks.head(self.events);
+        (self.head, self.out.is_filed) = (self.peaks.head(self.events), false);
         (self.out.next, self.step) = (page_writer(&self.peaks).next, self.next);
         Block { number, head: self.head, pages }
     }
@@ -271,6 +290,8 @@ impl Packer {
             peaks,
             index,
             chunks: ChunkTree::new(Kind::Records),
+            unfiled: Unfiled::default(),
+            files_blocks: false,
             ticks: TickWriter::default(),
             next: head.end,
             step: head.end,
@@ -298,7 +319,15 @@ impl Packer {
             self.index.begin(record);
         }
         self.out.is_supplemented = self.is_supplemented;
-        self.chunks.push(record, self.step, &mut self.out);
+        let is_filed = match position == self.head.end {
+            true => self.files_blocks,
+            false => !self.unfiled.records.is_empty(),
+        };
+        if !is_filed {
+            self.chunks.push(record, self.step, &mut self.out);
+        } else if !self.unfiled.push(record) || !indexed {
+            self.lay_by_position();
+        }
         self.ticks.push(record);
         self.notes.push(record);
         if indexed {
@@ -308,10 +337,26 @@ impl Packer {
         (self.next, self.step) = (position + 1, step);
     }
 
+    /// Gives up filing the open block.
+    fn lay_by_position(&mut self) {
+        let mut step = self.head.end;
+        for record in &std::mem::take(&mut self.unfiled).records {
+            self.chunks.push(record, std::mem::replace(&mut step, record.step), &mut self.out);
+        }
+    }
+
     fn contents(&mut self, closed: Time) -> Option<Contents> {
         (self.loads.live, self.out.is_supplemented) = (None, self.is_supplemented);
-        let records = self.chunks.finish(&mut self.out)?;
-        let own = self.out.run(self.index.close(self.head.end..self.next, closed).iter());
+        if !(self.files_blocks && self.is_supplemented) {
+            self.lay_by_position();
+        }
+        self.out.is_filed = !self.unfiled.records.is_empty();
+        let rows = (self.next > self.head.end)
+            .then(|| self.index.close(self.head.end..self.next, closed))?;
+        let (records, own) = match self.chunks.finish(&mut self.out) {
+            Some(records) => (records, self.out.run(rows.iter())),
+            None => self.unfiled.file(&rows, &mut self.out),
+        };
         let epoch = self.index.epoch;
         self.loads.since += self.out.load(0);
         let is_due = self.snapshot_is_due(closed);
@@ -325,11 +370,15 @@ impl Packer {
     }
 
     /// Call after `contents`.
-    fn supplement(&self, ticks: Ticks) -> Tagged {
+    fn supplement(&self, (ticks, flushes): (Ticks, Flushes)) -> Tagged {
         let directory = self.directory.clone().filter(|_| self.next > self.head.end);
         let notes = self.notes.last().unwrap_or(PageRef::NONE);
-        let rest = Supplement { ticks: Ticks::default(), directory, notes };
-        if self.next > self.head.end { Tagged::WithTicks(ticks, rest) } else { Tagged::Plain(rest) }
+        let rest = Supplement { ticks: Ticks::default(), flushes: None, directory, notes };
+        match self.next > self.head.end {
+            true if self.out.is_filed => Tagged::Filed(ticks, flushes, rest),
+            true => Tagged::WithTicks(ticks, rest),
+            false => Tagged::Plain(rest),
+        }
     }
 
     fn write_directory(&mut self, is_last: bool) {
@@ -414,7 +463,13 @@ fn write_snapshot(run: &Tape, out: &mut PageWriter, loads: &mut Loads) -> Digest
 /// For the block after `peaks`: its root, header and forks come first.
 fn page_writer(peaks: &Peaks) -> PageWriter {
     let next = PageId::new(peaks.blocks, 2 + peaks.since_loss().trailing_ones());
-    PageWriter { next, pages: Vec::new(), is_supplemented: false, is_compressing: true }
+    PageWriter {
+        next,
+        pages: Vec::new(),
+        is_supplemented: false,
+        is_filed: false,
+        is_compressing: true,
+    }
 }
 
 #[cfg(test)]

@@ -3,10 +3,13 @@
 use inquest_roster::Position;
 use serde::{Deserialize, Serialize};
 
+use crate::filed::reader::InOrder;
+use crate::filing::filed;
 use crate::header::{Located, Part};
 use crate::page::Kind;
 use crate::pages::require;
 use crate::reader::SKIPS;
+use crate::sequence::Sequence;
 use crate::tree::Tree;
 use crate::{Key, Log, Read, Unread};
 
@@ -22,7 +25,7 @@ pub struct Probe {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Target {
-    /// The pages on the way to one leaf are well formed.
+    /// The pages on the way to one leaf are well formed, and in a filed block so is the record at that place.
     Leaf(Place),
     /// The header's epoch, origin and lanes go on from those of the last block with records.
     Succession,
@@ -47,12 +50,13 @@ impl Log<'_> {
             Target::Leaf(place) => {
                 let Some(tree) = block.tree(place.part, self.pages) else { return Ok(()) };
                 let leaf = tree.floor(&place.key, place.position)?;
-                let first = match tree.kind {
-                    Kind::Run => tree.rows(&leaf)?.at(0).position,
-                    Kind::Buckets => tree.buckets(&leaf)?[0].0.into(),
-                    _ => tree.chunk(&leaf)?.first_position(),
-                };
-                place.check_start(&tree, first)
+                let first = tree.first_position(&leaf)?;
+                place.check_start(&tree, first)?;
+                match tree.kind {
+                    Kind::Sequence => self.check_sequenced(&block, tree.sequence(&leaf)?, place),
+                    Kind::Filed => self.check_filed(&block, &place.key, place.position),
+                    _ => Ok(()),
+                }
             }
             Target::Succession => self.check_succession(&block),
             Target::Listed(position) => self.check_listed(&block, *position),
@@ -87,6 +91,11 @@ impl Log<'_> {
         Ok(None)
     }
 
+    fn check_sequenced(&self, block: &Located, sequence: &Sequence, place: &Place) -> Read<()> {
+        let position = place.position.clamp(sequence.first, sequence.end() - 1);
+        InOrder::new(block.clone().into(), self.pages).record(sequence, position).map(drop)
+    }
+
     fn check_succession(&self, block: &Located) -> Read<()> {
         let start = block.info.positions.start;
         let goes_on = block.info.positions.is_empty()
@@ -100,6 +109,14 @@ impl Log<'_> {
     }
 }
 
+impl Probe {
+    /// The read of [`Log::record_under`] in a filed block.
+    pub fn of_filed(block: u64, key: &[u8], position: Position) -> Self {
+        let place = Place { part: Part::Own, key: filed(key)[..].into(), position };
+        Self { block, target: Target::Leaf(place) }
+    }
+}
+
 impl Place {
     pub fn start(part: Part) -> Self {
         Self { part, key: Key::new(), position: 0 }
@@ -107,7 +124,7 @@ impl Place {
 
     /// The first chunk of a block is the only one whose start no separator fixes.
     pub fn check_start(&self, tree: &Tree, least: Position) -> Read<()> {
-        let is_first = tree.kind == Kind::Records && self.key.is_empty() && self.position == 0;
+        let is_first = self.part == Part::Records && self.key.is_empty() && self.position == 0;
         if is_first && least != tree.positions.start { Err(SKIPS) } else { Ok(()) }
     }
 }

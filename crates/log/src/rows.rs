@@ -68,6 +68,15 @@ impl Rows {
         self.slots.iter().map(|slot| self.row(slot))
     }
 
+    #[inline]
+    pub fn position(&self, index: usize) -> Option<Position> {
+        self.slots.get(index).map(|slot| slot.position)
+    }
+
+    pub fn positions(&self) -> impl Iterator<Item = Position> {
+        self.slots.iter().map(|slot| slot.position)
+    }
+
     /// How many rows at the front satisfy `test`, which the later ones all fail.
     pub fn partition_point(&self, test: impl Fn(Row) -> bool) -> usize {
         self.slots.partition_point(|slot| test(self.row(slot)))

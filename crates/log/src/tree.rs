@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 
 use crate::branch::{self, Child};
 use crate::chunk::Chunk;
+use crate::filed::SESSIONS_BIT;
 use crate::filing::Stretch;
 use crate::page::{Body, Kind, WRONG_KIND};
 use crate::pages::{fetch, require};
@@ -44,13 +45,13 @@ pub(crate) struct Top {
     pub link: Link,
 }
 
-/// The first entry under a page. Chunks have no key, and runs no time or step.
+/// The first entry under a page. Chunks have no key, and runs no time.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Separator {
     pub key: Short,
     pub position: Position,
     pub time: Time,
-    /// The step that is open just before this record.
+    /// The step that is open just before this record. In a run, the number of its leaf if that is filed, or 0.
     pub step: Position,
 }
 
@@ -127,6 +128,31 @@ struct Node<'p> {
     next: Option<&'p Separator>,
 }
 
+/// The entries that a scan has a use for.
+pub(crate) struct Wanted {
+    pub positions: Range<Position>,
+    /// Of those, only the last of each key, or only where sessions start and end.
+    pub only_last: bool,
+    pub only_sessions: bool,
+}
+
+impl Wanted {
+    fn may_be_in(&self, stretch: &Stretch, branch: &[Child], index: usize) -> bool {
+        let (Child { first, spaces, .. }, next) = (&branch[index], branch.get(index + 1));
+        let is_one_key = stretch.is_one_key() || next.is_some_and(|it| it.first.key == first.key);
+        let key = if stretch.is_one_key() { &stretch.start } else { &first.key };
+        let last = self.positions.end.saturating_sub(1);
+        let first_wanted = if self.only_last { last } else { self.positions.start };
+        let is_outside = next.is_some_and(|next| next.first.is_at_most(key, first_wanted))
+            || !first.is_at_most(key, last);
+        !(is_one_key && is_outside) && self.may_have(*spaces)
+    }
+
+    fn may_have(&self, spaces: u64) -> bool {
+        !self.only_sessions || spaces & SESSIONS_BIT != 0
+    }
+}
+
 type Enters<'a> = &'a mut dyn FnMut(&[Child], usize) -> bool;
 
 impl Tree<'_> {
@@ -147,14 +173,30 @@ impl Tree<'_> {
         before: &impl Fn(&[Child]) -> usize,
     ) -> Read<Leaf> {
         let Some(lower) = height.checked_sub(1) else { return Ok(at.into_leaf()) };
-        let branch = at.branch()?;
+        let branch = at.branch(self.kind)?;
         let child = self.child(&at, branch, before(branch).saturating_sub(1))?;
         self.descend_under(child, lower, before)
     }
 
-    /// Visits, in order, the leaves that can have keys of the stretch.
-    pub fn leaves(&self, stretch: &Stretch, visit: &mut dyn FnMut(Leaf) -> Read<()>) -> Read<()> {
-        self.walk(&mut |branch, index| may_have(stretch, branch, index), visit)
+    /// Visits, in order, the leaves that can have keys of the stretch. If they are filed, and so large, it
+    /// passes over some that have no `wanted` entry.
+    pub fn leaves(
+        &self,
+        (stretch, wanted): (&Stretch, &Wanted),
+        visit: &mut dyn FnMut(Leaf) -> Read<()>,
+    ) -> Read<()> {
+        let mut enters = |branch: &[Child], index: usize| {
+            may_have(stretch, branch, index)
+                && (self.kind != Kind::Filed || wanted.may_be_in(stretch, branch, index))
+        };
+        self.walk(&mut enters, visit)
+    }
+
+    /// For a leaf that [covers](Leaf::covers) the stretch. A scan must find the same, whether or not it has that at hand.
+    pub fn would_visit(&self, leaf: &Leaf, (stretch, wanted): (&Stretch, &Wanted)) -> bool {
+        leaf.first.as_ref().is_none_or(|&(_, spaces)| {
+            spaces & stretch.spaces() != 0 && (self.kind != Kind::Filed || wanted.may_have(spaces))
+        })
     }
 
     /// Visits the content of at least those leaves, a whole bundle at a time. This makes no page of
@@ -193,7 +235,7 @@ impl Tree<'_> {
         visit: &mut dyn FnMut(Leaf) -> Read<()>,
     ) -> Read<()> {
         let Some(lower) = height.checked_sub(1) else { return visit(at.into_leaf()) };
-        let branch = at.branch()?;
+        let branch = at.branch(self.kind)?;
         for index in 0..branch.len() {
             if enters(branch, index) {
                 self.walk_under(self.child(&at, branch, index)?, lower, enters, visit)?;
@@ -209,7 +251,7 @@ impl Tree<'_> {
 
     fn sound_leaves_under(&self, at: Node, height: u8, visit: &mut dyn FnMut(Leaf)) {
         let Some(lower) = height.checked_sub(1) else { return visit(at.into_leaf()) };
-        let Ok(branch) = at.branch() else { return };
+        let Ok(branch) = at.branch(self.kind) else { return };
         let children = (0..branch.len()).flat_map(|index| self.child(&at, branch, index));
         children.for_each(|child| self.sound_leaves_under(child, lower, visit));
     }
@@ -236,6 +278,9 @@ impl Tree<'_> {
             Body::Run(run) if self.kind == Kind::Run => {
                 self.check(leaf, &run.extent).map(|()| &run.all)
             }
+            Body::Filed(filed) if self.kind == Kind::Filed => {
+                self.check(leaf, &filed.extent).map(|()| &filed.all.rows)
+            }
             _ => Err(WRONG_KIND),
         }
     }
@@ -250,13 +295,29 @@ impl Tree<'_> {
         }
     }
 
+    /// The position of any leaf's first entry, once the leaf is checked.
+    pub fn first_position(&self, leaf: &Leaf) -> Read<Position> {
+        Ok(match self.kind {
+            Kind::Run | Kind::Filed => self.rows(leaf)?.at(0).position,
+            Kind::Buckets => self.buckets(leaf)?[0].0.into(),
+            Kind::Sequence => self.sequence(leaf)?.first,
+            _ => self.chunk(leaf)?.first_position(),
+        })
+    }
+
     pub fn check(&self, leaf: &Leaf, extent: &Extent) -> Read<()> {
         let Range { start, end } = self.positions;
         let promised =
             (leaf.first.as_ref().map(|(first, spaces)| (first, *spaces)), leaf.next.as_ref());
         admits(promised, &extent.first, &extent.last, extent.spaces)?;
         require(start <= extent.least && extent.most < end, "an entry is outside its tree's span")?;
-        if self.kind == Kind::Records {
+        if self.kind == Kind::Filed {
+            let number = extent.first.step;
+            let follows =
+                leaf.next.as_ref().is_none_or(|next| Some(next.step) == number.checked_add(1));
+            require(follows && (number == 1) == leaf.is_first, "a run misnumbers its leaves")?;
+        }
+        if matches!(self.kind, Kind::Records | Kind::Sequence) {
             let dense = extent.most - extent.least == extent.count as u64 - 1;
             let next = leaf.next.as_ref();
             let abuts = extent.most + 1 == next.map_or(end, |next| next.position);
@@ -294,14 +355,13 @@ impl Leaf {
             && self.next.as_ref().is_none_or(|next| !next.key.starts_with(&stretch.start))
     }
 
-    pub fn may_have(&self, stretch: &Stretch) -> bool {
-        self.first.as_ref().is_none_or(|(_, spaces)| spaces & stretch.spaces() != 0)
-    }
-
     /// For a leaf that [`Tree::rows`] has checked.
     pub fn rows(&self) -> Read<&Rows> {
-        let Body::Run(run) = self.page.body()? else { return Err(WRONG_KIND) };
-        Ok(&run.all)
+        match self.page.body()? {
+            Body::Run(run) => Ok(&run.all),
+            Body::Filed(filed) => Ok(&filed.all.rows),
+            _ => Err(WRONG_KIND),
+        }
     }
 }
 
@@ -312,9 +372,13 @@ impl Node<'_> {
         Leaf { page, first, is_first, next: next.cloned() }
     }
 
-    fn branch(&self) -> Read<&[Child]> {
+    fn branch(&self, leaves: Kind) -> Read<&[Child]> {
         let Body::Branch(branch) = self.page.body()? else { return Err(WRONG_KIND) };
         let (first, last) = (&branch[0].first, &branch[branch.len() - 1].first);
+        require(
+            leaves == Kind::Filed || branch[0].spaces == 0 || last.step == 0,
+            "a run numbers its leaves",
+        )?;
         admits((self.first, self.next), first, last, branch::spaces(branch)).map(|()| &branch[..])
     }
 }

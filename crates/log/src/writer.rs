@@ -12,11 +12,12 @@ use crate::directory::leaf::{self, Bucket, FULL_BUCKETS};
 use crate::header::Run;
 use crate::page::{Kind, hash_of};
 use crate::rows::Row;
+use crate::run::Positions;
 use crate::tree::{Link, Separator, Top};
 use crate::{Entry, Packed, PageId, Record, run};
 
-/// The trees of roster formats 1 and 2, and of format 3. A proof has a hash for every other child of
-/// each branch that it passes.
+/// The trees of filed blocks and of roster formats 1 and 2, and those of other blocks. A proof has a hash for every
+/// other child of each branch that it passes.
 const WIDE: Shape = Shape { fanout: 6, bundle_height: 2 };
 const NARROW: Shape = Shape { fanout: 4, bundle_height: 3 };
 /// A bundle takes no leaf that would bring it past these bytes.
@@ -36,15 +37,17 @@ pub(crate) struct PageWriter {
     pub pages: Vec<Packed>,
     /// Whether it writes for roster format 3: bundles by column, narrow trees and commitments apart.
     pub is_supplemented: bool,
+    pub is_filed: bool,
     pub is_compressing: bool,
 }
 
 impl PageWriter {
     pub fn run<'a>(&mut self, mut rows: impl Iterator<Item = Row<'a>>) -> Option<Run> {
         let (mut tree, mut spaces) = (TreeWriter::default(), 0);
-        let mut leaves = run::Encoder::default();
-        while let Some((first, own, content)) = leaves.next(&mut rows) {
-            tree.push(first, own, content, self);
+        let (mut leaves, mut content) = (run::Encoder::default(), vec![Kind::Run as u8]);
+        while let Some((first, own)) = leaves.append(&mut rows, Positions::BY_LAST, &mut content) {
+            tree.push(first, own, &content, self);
+            content.truncate(1);
             spaces |= own;
         }
         Some(Run { spaces, top: tree.finish(self)? })
@@ -80,7 +83,7 @@ impl PageWriter {
     }
 
     fn shape(&self) -> Shape {
-        if self.is_supplemented { NARROW } else { WIDE }
+        if self.is_supplemented && !self.is_filed { NARROW } else { WIDE }
     }
 
     fn page(&mut self, content: &[u8]) -> Link {
@@ -146,7 +149,7 @@ impl ChunkTree {
 
 /// Takes leaves in order, and packs each bundle as soon as it is full.
 #[derive(Clone, Debug, Default)]
-struct TreeWriter {
+pub(crate) struct TreeWriter {
     /// The open bundle. Its leaves have no links.
     open: Bundler,
     leaves: Vec<Child>,
@@ -156,7 +159,7 @@ struct TreeWriter {
 }
 
 impl TreeWriter {
-    fn push(&mut self, first: Separator, spaces: u64, content: &[u8], out: &mut PageWriter) {
+    pub fn push(&mut self, first: Separator, spaces: u64, content: &[u8], out: &mut PageWriter) {
         let Shape { fanout, bundle_height } = *self.shape.get_or_insert(out.shape());
         let is_full = self.leaves.len() == fanout.pow(bundle_height.into())
             || self.open.0.len() + content.len() > FULL_BUNDLE_BYTES;
@@ -167,7 +170,7 @@ impl TreeWriter {
         self.leaves.push(Child { first, spaces, link: Link::default() });
     }
 
-    fn finish(&mut self, out: &mut PageWriter) -> Option<Top> {
+    pub fn finish(&mut self, out: &mut PageWriter) -> Option<Top> {
         let Shape { fanout, bundle_height } = self.shape.take()?;
         let is_enough = |height: &u8| self.leaves.len() <= fanout.pow((*height).into());
         let lower = (0..bundle_height).find(is_enough).filter(|_| self.bundles.is_empty());

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use inquest_log::{Absence, BlockInfo, Commitment, Cursor, Entry, LinkKey, Message, Read};
+use inquest_log::{Absence, BlockInfo, Commitment, Cursor, Entry, LinkKey, Message, Read, Version};
 use inquest_roster::{Format, Incarnation, NodeId, Position, Signed, Time};
 use inquest_rules::Pattern;
 
@@ -122,7 +122,9 @@ pub(crate) fn latest_acks(
     now: Position,
 ) -> impl Iterator<Item = Read<Signed<Commitment>>> {
     let latest = move |key: LinkKey| {
-        Ok(match view.standing(&key.of(peer), now)?.map(|record| record.entry) {
+        let read = |it: Version| view.log.standing_under(&it.key, it.position, now);
+        let record = view.log.version(&key.of(peer), now)?.map(read).transpose()?;
+        Ok(match record.map(|record| record.entry) {
             Some(Entry::Batch(ack) | Entry::Ack(ack)) => Some(*ack),
             _ => None,
         })

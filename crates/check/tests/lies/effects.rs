@@ -186,8 +186,7 @@ fn known_issue_the_work_for_a_chain_from_a_tuple_grows_in_step_with_it() {
 }
 
 #[test]
-#[should_panic(expected = "the work grows faster")]
-fn known_issue_the_work_for_a_link_grows_in_step_with_its_prefixes() {
+fn the_work_for_a_link_grows_in_step_with_its_prefixes() {
     let [few, many] = [200, 800].map(|prefixes| {
         let mut stage = Stage::new(&[(1, 2, 1), (2, 3, 1), (1, 3, 3), (3, 4, 1), (2, 4, 1)]);
         stage.put(1, "link(r-0, 1)");

@@ -373,7 +373,7 @@ fn a_lie_in_the_middle_of_a_folded_hunt_names_its_liar() {
 }
 
 /// `r-1` to `r-9` all have links to one another. The origin is behind `r-1`, and `r-10` far behind `r-2`.
-fn mesh() -> Stage {
+pub fn mesh() -> Stage {
     let links = (1..=ASKED).tuple_combinations().map(|(one, other)| (one, other, 5));
     let mut stage = Stage::of(11, STANDARD, &links.chain([(0, 1, 1), (2, 10, 500)]).collect_vec());
     stage.put(0, ORIGIN);
@@ -401,7 +401,7 @@ fn flap_origin(stage: &mut Stage, turns: Range<usize>) -> String {
 }
 
 /// In each round, news goes one hop. They are more than a pause apart.
-fn rounds(stage: &mut Stage, count: usize) {
+pub fn rounds(stage: &mut Stage, count: usize) {
     let nodes = 0..stage.nodes.len();
     for _ in 0..count {
         let due = nodes.clone().filter(|&node| stage.has_sends_due(node)).collect_vec();

@@ -109,10 +109,12 @@ pub fn id(node: usize) -> NodeId {
 
 impl Node {
     fn new(cluster: &Cluster, index: usize, incarnation: Incarnation) -> Self {
+        let mut packer = Packer::new().with_snapshot_floor(4);
+        packer.set_filed(cluster.rosters().format() >= inquest_roster::Format::Fifth);
         Self {
             signer: Signer::new(node_key(index), cluster.rosters(), id(index), incarnation),
             engine: Engine::new(cluster.latest_program().clone(), id(index)),
-            packer: Packer::new().with_snapshot_floor(4),
+            packer,
             pages: PageSet::new(),
             first_pages: PageSet::new(),
             records: Vec::new(),
@@ -462,6 +464,11 @@ impl Stage {
                 &mut self.nodes[node];
             let plan = self.cluster.plan_for_notes(signer.roster_version);
             packer.set_supplemented(plan.is_some());
+            packer.set_filed(
+                self.cluster
+                    .rosters()
+                    .has_format(signer.roster_version, inquest_roster::Format::Fifth),
+            );
             packer.plan_notes(plan.map(|plan| Plan { edit: *misnotes, ..plan }));
             let new = packer.close(closed, signer.incarnation, signer.roster_version).pages;
             first_pages.extend(new.clone());

@@ -26,7 +26,9 @@ fn main() {
     println!("{events} events in {} records", records.len());
 
     let (mut packer, mut blocks) = (Packer::new(), Vec::new());
-    packer.set_supplemented(arguments.next().is_none_or(|format| format == "3"));
+    let format = arguments.next().map_or(5, |text| text.parse().expect("a roster format"));
+    packer.set_supplemented(format >= 3);
+    packer.set_filed(format >= 5);
     let (started, mut longest) = (cpu(), Duration::ZERO);
     for second in records.chunk_by(|a, b| a.time.0 / 1_000 == b.time.0 / 1_000) {
         second.iter().for_each(|record| packer.push(record));
@@ -113,7 +115,7 @@ fn records(seconds: u64, file: Option<String>) -> Vec<Record> {
 
 /// Sorts pages by their first byte, and runs by their place in the block.
 fn print_sizes(blocks: &[Block], events: f64) {
-    const NAMES: [&str; 7] = [
+    const NAMES: [&str; 8] = [
         "history, branches",
         "records",
         "own runs",
@@ -121,6 +123,7 @@ fn print_sizes(blocks: &[Block], events: f64) {
         "snapshot runs",
         "copies",
         "directories",
+        "sequences",
     ];
     let mut sizes = [(0, 0); NAMES.len()];
     for block in blocks {
@@ -132,7 +135,7 @@ fn print_sizes(blocks: &[Block], events: f64) {
             let kind = top.piece(1).as_ref().unwrap_or(&top).content()[0];
             run = if previous == 6 && kind != 6 || kind == 8 { digest } else { run };
             let (bytes, pages) =
-                &mut sizes[[0, 0, 0, 0, 1, 5, run, 0, 6][usize::from(kind).min(8)]];
+                &mut sizes[[0, 0, 0, 0, 1, 5, run, 0, 6, 1, 7][usize::from(kind).min(10)]];
             (*bytes, *pages, previous) = (*bytes + packed.bytes.len(), *pages + 1, kind);
         }
     }

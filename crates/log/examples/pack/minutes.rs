@@ -64,10 +64,13 @@ fn history(log: &Log, prefix: &[u8], is_key: bool, span: std::ops::Range<u64>) -
         true => Vec::from_iter(log.version(prefix, span.start)?),
         false => log.state(prefix, span.start)?,
     };
-    standing.iter().try_for_each(|it| log.standing(it.position, span.start).map(drop))?;
+    standing.iter().try_for_each(|it| match log.copy(it.position, span.start)? {
+        Some(_) => Ok(()),
+        None => log.record_under(&it.key, it.position).map(drop),
+    })?;
     log.changes(prefix, span, usize::MAX)?
         .iter()
-        .try_for_each(|it| log.record(it.position).map(drop))
+        .try_for_each(|it| log.record_under(&it.key, it.position).map(drop))
 }
 
 type Reads<'a> = &'a dyn Fn(&Log, &[u8]) -> Read<()>;

@@ -53,6 +53,18 @@ impl Print {
         }
     }
 
+    /// The same, for a record that no run has to list.
+    #[inline]
+    pub fn of_filed(record: &Record, scratch: &mut Vec<u8>) -> Self {
+        match record.entry.event() {
+            Some(event) if event.present => {
+                Self { listing: 0, content: content(event.tuple.key(), record, scratch) }
+            }
+            Some(_) => Self { listing: 0, content: [0; 4] },
+            None => Self { listing: 0, ..Self::of(record, scratch) },
+        }
+    }
+
     /// Takes a run's entry for the record. Whether it is the right one.
     #[inline]
     pub fn tick_off(&mut self, key: &[u8], live: bool) -> bool {

@@ -8,7 +8,7 @@ use inquest_rules::{Cause, Event, RuleId, Support, Tuple};
 
 use super::{REPLACES, SLOTS, Shape, TRIGGER};
 use crate::codec::tag;
-use crate::{Commitment, Entry, Record};
+use crate::{Commitment, Entry, Placed, Record};
 
 /// Its records ascend by position, and there is at least one.
 #[derive(Debug)]
@@ -54,12 +54,19 @@ impl Chunk {
     }
 
     pub fn record(&self, position: Position) -> Option<Record> {
+        Some(self.row(position)?.clone().into_record(&self.bytes))
+    }
+
+    pub fn placed(&self, position: Position) -> Option<Placed> {
+        self.row(position).map(|&Row { time, step, .. }| Placed { time, step })
+    }
+
+    fn row(&self, position: Position) -> Option<&Row> {
         // Outside a snapshot positions are dense, so the first guess is right.
         let guess = usize::try_from(position.checked_sub(self.first_position())?).ok()?;
         let is_it = |row: &&Row| row.position == position;
         let search = || self.rows.get(self.rows.partition_point(|row| row.position < position));
-        let row = self.rows.get(guess).filter(is_it).or_else(|| search().filter(is_it))?;
-        Some(row.clone().into_record(&self.bytes))
+        self.rows.get(guess).filter(is_it).or_else(|| search().filter(is_it))
     }
 
     /// Appends all its records, each put together where it will stay.

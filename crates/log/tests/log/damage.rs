@@ -15,7 +15,7 @@ use crate::model::Model;
 /// The kind of a directory's leaves.
 const BUCKETS: u8 = 8;
 
-fn mutate(bytes: &[u8], rng: &mut ChaCha8Rng) -> Vec<u8> {
+pub fn mutate(bytes: &[u8], rng: &mut ChaCha8Rng) -> Vec<u8> {
     let mut bytes = bytes.to_vec();
     let reach = if rng.random() { bytes.len() } else { bytes.len().min(24) };
     let at = rng.random_range(0..reach);
@@ -98,7 +98,7 @@ fn a_block_with_a_page_changed_missing_or_stray_is_refused() {
 }
 
 /// Every page, with the pieces of each bundle.
-fn loose(stored: &[Packed]) -> impl Iterator<Item = Page> {
+pub fn loose(stored: &[Packed]) -> impl Iterator<Item = Page> {
     stored.iter().map(|packed| Page::unpack(packed).unwrap()).flat_map(|top| {
         let pieces: Vec<_> = (1..).map_while(|piece| top.piece(piece)).collect();
         pieces.into_iter().chain([top])
@@ -106,7 +106,7 @@ fn loose(stored: &[Packed]) -> impl Iterator<Item = Page> {
 }
 
 /// The log with one page's content replaced, and every hash above it made to fit.
-fn rewritten(model: &Model, id: PageId, content: Vec<u8>) -> (Head, PageSet) {
+pub fn rewritten(model: &Model, id: PageId, content: Vec<u8>) -> (Head, PageSet) {
     let mut pages: BTreeMap<_, _> = loose(&model.pages.packed()).map(|p| (p.id(), p)).collect();
     let mut pending = vec![(id, content)];
     while let Some((id, content)) = pending.pop() {
@@ -165,7 +165,15 @@ fn a_signer_that_mutates_a_page_is_caught_or_changes_no_lookup() {
                 }
                 Ok(Findings { discrepancy: Some(_), .. }) => misindexed += 1,
                 Ok(_) => {
-                    let state = log.state(&[], at.max(180));
+                    // A filed key is written once, so to change it makes another true log.
+                    let own = crate::IS_FILED.then(|| Model {
+                        records: (model.records[..180].iter().cloned())
+                            .chain(log.records(180..head.end).map_while(Result::ok))
+                            .collect(),
+                        ..Model::new(0, 1)
+                    });
+                    let (state, model) =
+                        (log.state(&[], at.max(180)), own.as_ref().unwrap_or(&model));
                     assert!(state.is_err() || state == Ok(model.state(&[], at.max(180))));
                 }
                 Err(_) => {}

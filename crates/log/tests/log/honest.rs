@@ -261,6 +261,7 @@ fn a_resumed_packer_and_audit_go_on_identically() {
     let mut audit = model.audit(1);
     for round in 0..150 {
         let mut resumed = Packer::resume(&model.log()).unwrap().with_snapshot_floor(3_000);
+        resumed.set_filed(crate::IS_FILED);
         if round % 37 == 0 {
             audit = model.audit(model.head().blocks);
         }
@@ -289,6 +290,7 @@ fn a_log_goes_on_from_its_head_alone_after_a_loss() {
     let mut model = Model::grown(5, 21, 500);
     let (lost, old_pages) = (model.head(), std::mem::take(&mut model.pages));
     model.packer = Packer::after_loss(&lost).with_snapshot_floor(500);
+    model.packer.set_filed(crate::IS_FILED);
     model.now.0 += 1;
     model.push(Entry::Lost);
     (0..50).for_each(|_| model.random_block());
@@ -375,7 +377,20 @@ fn the_format_is_pinned() {
 /// The same for blocks under roster format 3. The stored bytes include how bundles are packed.
 #[test]
 fn the_supplemented_format_is_pinned() {
-    let model = Model::grown(10, 40, 1_500);
+    let mut model = Model::new(10, 1_500);
+    model.packer.set_filed(false);
+    (0..40).for_each(|_| model.random_block());
+    assert_eq!(
+        hashes(&model),
+        [
+            "2dacfcecb55d70cc4c88228c4a466d470e47927c59242617c8dc0e27c988af81",
+            "ba4f478209828374a30d809788f6edb09c801d4f483d374334069bb005cc1ea3"
+        ]
+    );
+}
+
+/// Of the root, and of all that is stored before it is compressed.
+pub fn hashes(model: &Model) -> [String; 2] {
     let stored = model.pages.packed().into_iter().map(|page| match page.bytes[0] {
         0 => page.bytes[1..].to_vec(),
         _ => {
@@ -384,11 +399,5 @@ fn the_supplemented_format_is_pinned() {
         }
     });
     let stored = inquest_roster::Hash::of_value("stored", &Vec::from_iter(stored));
-    assert_eq!(
-        [model.head().root, stored].map(|hash| hash.to_string()),
-        [
-            "2dacfcecb55d70cc4c88228c4a466d470e47927c59242617c8dc0e27c988af81",
-            "ba4f478209828374a30d809788f6edb09c801d4f483d374334069bb005cc1ea3"
-        ]
-    );
+    [model.head().root, stored].map(|hash| hash.to_string())
 }

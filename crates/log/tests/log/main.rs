@@ -3,3 +3,5 @@
 mod damage;
 mod honest;
 mod model;
+
+const IS_FILED: bool = false;

@@ -24,8 +24,9 @@ pub struct Model {
 impl Model {
     pub fn new(seed: u64, snapshot_floor: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let (keys, packer) =
+        let (keys, mut packer) =
             (rng.random_range(1..40), Packer::new().with_snapshot_floor(snapshot_floor));
+        packer.set_filed(crate::IS_FILED);
         let (records, blocks, pages) = Default::default();
         Self { rng, packer, records, blocks, pages, now: Time(1_000), keys }
     }

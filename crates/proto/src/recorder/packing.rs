@@ -58,7 +58,7 @@ enum Task {
         known: usize,
         unindexed: Vec<Position>,
     },
-    Close(Time, Incarnation, u32, Option<Plan>),
+    Close(Time, Incarnation, u32, Option<Plan>, bool),
 }
 
 /// Works until there are no tasks. If it is dropped before that, the packer is lost.
@@ -136,10 +136,11 @@ impl Packing {
         incarnation: Incarnation,
         version: u32,
         notes: Option<Plan>,
+        is_filed: bool,
     ) {
         self.send_away();
         self.after = Some(Encoded::default());
-        self.order(Task::Close(closed, incarnation, version, notes));
+        self.order(Task::Close(closed, incarnation, version, notes, is_filed));
     }
 
     /// The block that was being closed, once it is ready, and the records that were fed after it.
@@ -202,7 +203,8 @@ impl Shift {
                     push_all(&mut packer, &records, known, &unindexed);
                     self.away.queue.lock().backlog_bytes -= records.bytes().len();
                 }
-                Task::Close(closed, incarnation, version, notes) => {
+                Task::Close(closed, incarnation, version, notes, is_filed) => {
+                    packer.set_filed(is_filed);
                     packer.set_supplemented(notes.is_some());
                     packer.plan_notes(notes);
                     let block = packer.close(closed, incarnation, version);
@@ -280,7 +282,7 @@ mod tests {
                 );
                 assert_eq!((packing.head(), block), (plain.head(), expected));
             } else {
-                packing.close_aside(time, incarnation, 0, Some(plan));
+                packing.close_aside(time, incarnation, 0, Some(plan), false);
                 closing = Some(plain.close(time, incarnation, 0));
             }
         }
@@ -289,7 +291,7 @@ mod tests {
     #[test]
     fn a_job_that_never_runs_is_an_error_and_no_hang() {
         let mut packing = Packing::new(Packer::new(), drop);
-        packing.close_aside(Time(1), Incarnation::default(), 0, None);
+        packing.close_aside(Time(1), Incarnation::default(), 0, None, false);
         assert!(packing.wait_until_idle().is_err() && packing.take_block().is_err());
     }
 }

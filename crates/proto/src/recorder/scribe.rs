@@ -7,7 +7,7 @@ use std::sync::Arc;
 use inquest_check::Cluster;
 use inquest_log::notes::Plan;
 use inquest_log::{Batch, Block, Encoded, Entry, Note, Packer, Record, ResetReason};
-use inquest_roster::{NodeId, Position, Signer, Time};
+use inquest_roster::{Format, NodeId, Position, Signer, Time};
 use inquest_rules::{Budget, Engine, Event, PREFETCHED_KEYS, Refused, TableId};
 
 use super::admission::Spent;
@@ -81,8 +81,8 @@ impl Scribe {
             None => packer,
         };
         let (closed, mut packer) = (packer.head().closed, packer.with_limit(tuning.block_bytes));
-        packer
-            .set_supplemented(cluster.rosters().has_format(version, inquest_roster::Format::Third));
+        packer.set_supplemented(cluster.rosters().has_format(version, Format::Third));
+        packer.set_filed(cluster.rosters().has_format(version, Format::Fifth));
         let nodes = (0..=u16::MAX).map(NodeId).take(cluster.roster().nodes.len());
         let peers: Vec<_> = nodes.filter(|&peer| engine.has_beliefs(peer)).collect();
         let room = Room::new(&tuning, &engine, &peers);
@@ -305,8 +305,9 @@ impl Scribe {
     pub fn close(&mut self) -> Block {
         self.end_block();
         self.unsynced.clear();
-        let notes = self.plan_for_notes();
+        let (notes, is_filed) = (self.plan_for_notes(), self.files_blocks());
         let packer = self.packer.here().expect("the caller has taken back the last block");
+        packer.set_filed(is_filed);
         packer.set_supplemented(notes.is_some());
         packer.plan_notes(notes);
         let block = packer.close(self.closed, self.signer.incarnation, self.version);
@@ -319,7 +320,11 @@ impl Scribe {
     pub fn close_aside(&mut self) {
         self.end_block();
         let (incarnation, notes) = (self.signer.incarnation, self.plan_for_notes());
-        self.packer.close_aside(self.closed, incarnation, self.version, notes);
+        self.packer.close_aside(self.closed, incarnation, self.version, notes, self.files_blocks());
+    }
+
+    fn files_blocks(&self) -> bool {
+        self.cluster.rosters().has_format(self.version, Format::Fifth)
     }
 
     /// None under a roster format before 3.

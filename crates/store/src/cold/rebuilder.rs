@@ -126,6 +126,7 @@ fn pack(
     let info = Log::new(stored.0.head(), &stored.0.page_set()).block(stored.0.number()).ok()?;
     let notes = cluster.plan_for_notes(info.roster_version);
     packer.set_supplemented(notes.is_some());
+    packer.set_filed(info.is_filed);
     packer.plan_notes(notes);
     push(packer)?;
     let again = packer.close(info.closed, info.incarnation, info.roster_version);

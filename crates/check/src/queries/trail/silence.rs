@@ -6,7 +6,7 @@ use inquest_log::{Entry, LinkKey, Reach, Read, Record, ResetReason};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Event};
 
-use super::{Period, senders};
+use super::Period;
 use crate::View;
 use crate::queries::changes::{SNAPSHOTS_FOR_ONE, SNAPSHOTS_FOR_WHY};
 
@@ -28,8 +28,9 @@ pub(super) fn given_up(view: &View, peer: NodeId, time: Time) -> Read<Option<Rec
 /// The sessions at the end of a period from peers whose messages a reset had dropped before it.
 pub(super) fn reopened(view: &View, period: Period) -> Read<Vec<(NodeId, Position)>> {
     let (Range { start, end }, mut found) = (period.positions(view)?, Vec::new());
-    let (at_start, earlier) = (senders(view, start)?, view.floor.min(start)..start);
-    for peer in senders(view, end)?.into_iter().filter(|it| at_start.binary_search(it).is_err()) {
+    let (at_start, earlier) = (view.log.senders(start)?, view.floor.min(start)..start);
+    for peer in view.log.senders(end)?.into_iter().filter(|it| at_start.binary_search(it).is_err())
+    {
         if ended_by_a_loss(view, peer, earlier.clone(), SNAPSHOTS_FOR_ONE)?.is_some() {
             found.extend(view.link(peer, end)?.map(|link| (peer, link.cursor.session)));
         }

@@ -10,6 +10,7 @@ use inquest_roster::Position;
 use inquest_rules::Pattern;
 use parking_lot::Mutex;
 
+use super::ReadBy;
 use crate::View;
 use crate::queries::all_versions;
 
@@ -31,7 +32,8 @@ pub(super) struct Listing {
 
 pub(super) struct Entry {
     pub version: Version,
-    record: OnceLock<Box<Record>>,
+    /// For each way to read it.
+    record: [OnceLock<Box<Record>>; 2],
 }
 
 /// By keys and span, with the number of their entries.
@@ -89,13 +91,15 @@ impl Listing {
     }
 
     /// One from before the listing may be a snapshot's copy.
-    pub fn record<'e>(&self, view: &View, entry: &'e Entry) -> Read<&'e Record> {
-        let position = entry.version.position;
-        let read = || match position < self.from {
-            true => view.log.standing(position, self.from),
-            false => view.log.record(position),
+    pub fn record<'e>(&self, view: &View, entry: &'e Entry, by: ReadBy) -> Read<&'e Record> {
+        let Version { ref key, position, .. } = entry.version;
+        let read = || match (by, position < self.from) {
+            (ReadBy::Position, true) => view.log.standing(position, self.from),
+            (ReadBy::Position, false) => view.log.record(position),
+            (ReadBy::Key, true) => view.log.standing_under(key, position, self.from),
+            (ReadBy::Key, false) => view.log.record_under(key, position),
         };
-        once(&entry.record, || read().map(Box::new)).map(|record| &**record)
+        once(&entry.record[by as usize], || read().map(Box::new)).map(|record| &**record)
     }
 
     fn read(view: &View, keys: &Pattern, span: Range<Position>) -> Read<Arc<Self>> {
@@ -119,7 +123,7 @@ impl Listing {
 
 impl Entry {
     fn new(version: Version) -> Self {
-        Self { version, record: OnceLock::new() }
+        Self { version, record: Default::default() }
     }
 }
 

@@ -72,10 +72,12 @@ pub fn cluster(script: &Script) -> Arc<Cluster> {
 
 impl Stage {
     pub fn play(cluster: &Arc<Cluster>, script: &Script, edits: Edits) -> Self {
+        let mut packer = Packer::new().with_snapshot_floor(8);
+        packer.set_filed(true);
         let node = |me| Node {
             signer: Signer::new(key(me), cluster.rosters(), me, Incarnation([1; 8])),
             engine: Engine::new(cluster.latest_program().clone(), me),
-            packer: Packer::new().with_snapshot_floor(8),
+            packer: packer.clone(),
             pages: PageSet::new(),
             notes: None,
             records: Vec::new(),

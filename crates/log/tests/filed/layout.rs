@@ -1,0 +1,207 @@
+//! What filing saves, and what a signer can do with it.
+
+use inquest_log::{
+    Commitment, Cursor, Entry, Log, Page, Probe, Read, Record, ResetReason, Touched, Unread,
+};
+use inquest_roster::{NodeId, Signed};
+use inquest_rules::{Cause, Event, Tuple};
+use rand::Rng;
+
+use crate::damage::{loose, mutate, rewritten};
+use crate::model::Model;
+
+const FILED: u8 = 9;
+const SEQUENCE: u8 = 10;
+
+fn input(key: &[u8]) -> Entry {
+    let event = Event { tuple: Tuple::new(key, &[1]), present: true, cause: Cause::Input };
+    Entry::Event { event, note: None }
+}
+
+#[test]
+fn the_history_of_a_topic_takes_one_leaf_and_none_of_the_sequence() {
+    let mut model = Model::new(1, 1 << 20);
+    for topic in (0..20).flat_map(|_| 0..250) {
+        model.push(input(&[2, 1, topic]));
+    }
+    model.close();
+    for topic in 0..250 {
+        let touched = Touched::new(&model.pages);
+        let log = Log::new(&model.head(), &touched);
+        let versions = log.changes(&[2, 1, topic], 0..5_000, usize::MAX).unwrap();
+        for version in &versions {
+            let record = log.record_under(&version.key, version.position);
+            assert_eq!(record.as_ref(), Ok(&model.records[version.position as usize]));
+        }
+        let count = |kind| touched.pages().iter().filter(|it| it.content()[0] == kind).count();
+        // The leaf before it shows that the topic does not start there.
+        assert!(versions.len() == 20 && count(FILED) <= 2 && count(SEQUENCE) == 0);
+    }
+}
+
+#[test]
+fn flushes_are_found_in_the_header_unless_they_are_very_many() {
+    for (flushes, are_listed) in [(20, true), (128, true), (129, false)] {
+        let mut model = Model::new(1, 1 << 20);
+        for _ in 0..flushes {
+            model.push(input(&[2, 1, 1]));
+            model.push(Entry::Flush);
+        }
+        model.close();
+        let touched = Touched::new(&model.pages);
+        let log = Log::new(&model.head(), &touched);
+        let found: Read<Vec<_>> = log.flushes(2..2 * flushes).collect();
+        assert_eq!(found, Ok((3..2 * flushes).step_by(2).collect()));
+        assert_eq!([log.is_flush(4), log.is_flush(5)], [Ok(false), Ok(true)]);
+        assert_eq!(touched.pages().len() == 2, are_listed);
+    }
+}
+
+#[test]
+fn open_sessions_are_found_without_the_commitments_in_between() {
+    let (mut model, mut open) = (Model::new(6, 2_000), std::collections::BTreeSet::new());
+    let mut expected = vec![Vec::new()];
+    for _ in 0..20 {
+        for _ in 0..300 {
+            let peer = NodeId(model.rng.random_range(0..8));
+            if open.contains(&peer) && model.rng.random_ratio(1, 300) {
+                open.remove(&peer);
+                model.push(Entry::Reset { peer, reason: ResetReason::Silent });
+            } else {
+                let cursor = Cursor { session: 1, until: if open.insert(peer) { 1 } else { 2 } };
+                let body = Commitment::renewal(peer, model.now, cursor);
+                let (incarnation, signature) = Default::default();
+                let signed =
+                    Signed { signer: peer, roster_version: 0, incarnation, body, signature };
+                model.push(Entry::Batch(Box::new(signed)));
+            }
+            expected.push(Vec::from_iter(open.iter().copied()));
+        }
+        model.close();
+    }
+    let (log, mut leaves) = (model.log(), 0);
+    (0..).zip(&expected).for_each(|(at, open)| assert_eq!(log.senders(at).as_ref(), Ok(open)));
+    for before in (0..6_000).step_by(100) {
+        let touched = Touched::new(&model.pages);
+        Log::new(&model.head(), &touched).senders(before).unwrap();
+        leaves += touched.pages().iter().filter(|it| it.content()[0] == FILED).count();
+    }
+    // Each block has 100.
+    assert!(leaves < 60 * 15, "{leaves}");
+}
+
+#[test]
+fn one_log_may_have_blocks_of_both_layouts() {
+    let mut model = Model::new(2, 500);
+    for number in 0..60 {
+        model.packer.set_filed(number % 3 > 0);
+        model.random_block();
+    }
+    let (log, mut audit) = (model.log(), model.audit(0));
+    for number in 0..60 {
+        let block = log.open(number).unwrap();
+        assert_eq!(block.info.is_filed, number % 3 > 0 && !block.info.positions.is_empty());
+        assert_eq!(audit.check(&block, |_| Ok(())), Ok(Default::default()));
+    }
+    assert!(log.records(0..log.head().end).map(Result::unwrap).eq(model.records.clone()));
+    assert_eq!(log.state(&[], log.head().end), Ok(model.state(&[], log.head().end)));
+}
+
+#[test]
+fn a_block_that_is_too_large_to_file_has_the_pages_that_it_would_have_had_anyway() {
+    let [filed, plain] = [true, false].map(|is_filed| {
+        let mut model = Model::new(3, u64::MAX);
+        model.packer.set_filed(is_filed);
+        (0..70_000).for_each(|_| model.push(Entry::Open { peer: NodeId(1) }));
+        model.close();
+        model.blocks
+    });
+    assert!(filed == plain);
+}
+
+#[test]
+fn a_filed_block_under_an_older_roster_is_malformed() {
+    let mut model = Model::new(3, 500);
+    model.block_of(5);
+    assert!(model.log().with_filed_from(3).block(0).is_ok());
+    assert!(matches!(model.log().with_filed_from(4).block(0), Err(Unread::Malformed(_))));
+}
+
+/// Whatever a signer makes of a leaf, the sequence or the header, either both kinds of read give one log, or a
+/// witness finds that out, with a probe that shows it.
+#[test]
+fn a_block_that_passes_its_audit_gives_the_same_records_by_key_and_by_position() {
+    let mut model = Model::new(4, 1 << 20);
+    for _ in 0..12 {
+        for _ in 0..50 {
+            let entry = model.entry();
+            model.push(entry);
+        }
+        model.push(Entry::Flush);
+    }
+    model.close();
+    let (victims, end) = (Vec::from_iter(loose(&model.blocks[0].pages)), model.head().end);
+    let (mut rng, mut passed, mut probed) = (model.rng.clone(), 0, 0);
+    for _ in 0..3_000 {
+        let victim = &victims[rng.random_range(0..victims.len())];
+        let content = mutate(victim.content(), &mut rng);
+        if victim.id().index == 0 || content.first().is_none_or(|&kind| kind == 7) {
+            continue;
+        }
+        let (head, pages) = rewritten(&model, victim.id(), content);
+        let log = Log::new(&head, &pages);
+        match log.open(0).and_then(|block| model.audit(0).check(&block, |_| Ok(()))) {
+            Ok(found) if found == Default::default() => {
+                let records: Vec<_> = log.records(0..end).map(Result::unwrap).collect();
+                let mut by_key = log.changes(&[], 0..end, usize::MAX).unwrap().into_iter();
+                for record in records.iter().filter(|it| it.entry.key().is_some()) {
+                    let version = by_key.next().unwrap();
+                    assert_eq!(&log.record_under(&version.key, version.position).unwrap(), record);
+                }
+                let flushes = records.iter().filter(|it| it.entry == Entry::Flush);
+                assert!(log.flushes(0..end).map(Result::unwrap).eq(flushes.map(|it| it.position)));
+                passed += usize::from(by_key.next().is_none());
+            }
+            Err(Unread::Malformed(flaw)) => {
+                let probe = log.find_flaw(0).unwrap().unwrap();
+                assert!(matches!(log.probe(&probe), Err(Unread::Malformed(_))), "{flaw}");
+                assert_eq!(model.log().probe(&probe), Ok(()));
+                probed += 1;
+            }
+            _ => {}
+        }
+    }
+    assert!(passed > 50 && probed > 1_000, "{passed} {probed}");
+}
+
+#[test]
+fn a_probe_shows_a_stray_record() {
+    let mut model = Model::new(5, 1 << 20);
+    [[2, 1, 1], [2, 1, 3]].into_iter().for_each(|key| model.push(input(&key)));
+    model.close();
+    let stray = Record { entry: input(&[2, 1, 4]), ..model.records[0].clone() };
+    let leaf = loose(&model.blocks[0].pages).find(|it| it.content()[0] == FILED).unwrap();
+    let leaf = Page::unpack(&leaf.rewritten(|all| all.push(stray.clone())).unwrap()).unwrap();
+    let (head, pages) = rewritten(&model, leaf.id(), leaf.content().to_vec());
+    let log = Log::new(&head, &pages);
+    assert_eq!(log.record_under(&[2, 1, 4], 0), Ok(stray));
+    assert_eq!(log.record(0).as_ref(), Ok(&model.records[0]));
+    let audited = model.audit(0).check(&log.open(0).unwrap(), |_| Ok(()));
+    assert!(matches!(audited, Err(Unread::Malformed(_))));
+    let probe = log.find_flaw(0).unwrap().unwrap();
+    assert_eq!(probe, Probe::of_filed(0, &[2, 1, 4], 0));
+    assert!(matches!(log.probe(&probe), Err(Unread::Malformed(_))));
+    assert_eq!(model.log().probe(&probe), Ok(()));
+}
+
+/// As for the earlier formats.
+#[test]
+fn the_filed_format_is_pinned() {
+    assert_eq!(
+        crate::honest::hashes(&Model::grown(10, 40, 1_500)),
+        [
+            "51790b4fe464ac32e27e71bf7ad93d954799d3244cb2c9c4176b5b7ba27469d4",
+            "b9a1bd831bbbe739e7ff125a768180a7152ee13ba979a5eff15243b1086fbdbc"
+        ]
+    );
+}
