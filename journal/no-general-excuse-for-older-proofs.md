@@ -1,5 +1,7 @@
 # Older saved answers keep their own excuses
 
+[A kernel that checks drafts](a-kernel-that-checks-drafts.md) has replaced this.
+
 An earlier release's proof has only the pages that its search read. Today's search runs on those, and about 100 places say what to do without a page.
 Each fix that reads more adds one.
 

@@ -2,8 +2,6 @@ use inquest_roster::{Hash, NodeId, Position, Time};
 use inquest_rules::Pattern;
 use serde::{Deserialize, Serialize};
 
-use crate::Follow;
-
 /// An explanation is a pure function of this and the sealed logs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Question {
@@ -83,6 +81,20 @@ pub struct Scope {
     pub to: Time,
     /// Causes this much older than `from` are standing leaves.
     pub lookback_ms: u64,
+}
+
+/// Where a walk goes from each record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Follow {
+    /// To its trigger and its supports.
+    Causes,
+    Effects,
+    /// To its supports. Triggers are followed only along trails.
+    Conditions,
+    /// To its trigger alone.
+    Triggers,
+    /// As `Conditions`, but under a loop only as far as the value that is asked about still rests on them.
+    Standing,
 }
 
 impl Question {

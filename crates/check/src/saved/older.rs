@@ -144,11 +144,10 @@ fn has_the_gaps(
 ) -> bool {
     let status = |all: &ById, gap: &Gap| Some(all.get(gap.under.as_deref()?)?.status);
     // If the kernel lacked the pages for a vertex, today's search has proven it.
-    let is_made_good = |gap: &Gap| {
-        let is_lower = |it: &Vertex| proven.get(&*it.id).is_none_or(|new| new.status != it.status);
-        status(own, gap).is_some_and(|it| it != Status::Unverified)
-            && saved.vertices.iter().any(is_lower)
-    };
+    let is_lower = |it: &Vertex| proven.get(&*it.id).is_none_or(|new| new.status != it.status);
+    let has_lower = saved.vertices.iter().any(is_lower);
+    let is_made_good =
+        |gap: &Gap| has_lower && status(own, gap).is_some_and(|it| it != Status::Unverified);
     let unread = drawn
         .missing
         .iter()

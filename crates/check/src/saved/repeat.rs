@@ -46,6 +46,7 @@ impl Checked {
         }
         (self.matches, **own) = match matches {
             Ok(Match::Exact | Match::Redrawn) if is_seal_sound => (Match::Repeated, then),
+            Ok(Match::Unsearched) if !*has_former_notaries => (Match::Unsearched, then),
             Ok(Match::Revised(_)) | Err(_) if are_complete => (Match::Refuted, new),
             _ => return,
         };

@@ -59,6 +59,7 @@ pub(super) struct Ledger<'w> {
     absences: absences::Ledger<'w>,
     links: links::Ledger,
     question: question::Ledger<'w>,
+    records: records::Ledger,
     trace: trace::Ledger,
 }
 

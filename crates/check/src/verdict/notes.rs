@@ -25,7 +25,6 @@ pub(super) use self::filed::Unfiled;
 pub(super) use self::models::{End, Models};
 pub(super) use self::offers::unnoted_offers;
 pub(super) use self::suspects::{Costs, MAX_REGIONS, disagree, region, with_numbers};
-use super::differences::{Outcomes, Steps};
 use super::gaps::GapReason;
 use super::prover::Prover;
 use crate::notes::{Chain, Chains, FleetNotes, Note, Noted, NotesQuery, Span, Unknown};
@@ -41,8 +40,6 @@ pub(crate) struct NotesRead {
     pub lookups: Lookups,
     /// The logs that were asked whether they had sent anything, since the notaries lack their notes.
     pub unfiled: Mutex<HashSet<NodeId>>,
-    pub outcomes: Outcomes,
-    pub steps: Steps,
     found: Mutex<HashMap<Asked, Arc<FleetNotes>>>,
 }
 

@@ -54,10 +54,6 @@ pub(super) struct Prover<'w> {
     /// The queries that may prove notes false which have been put right.
     pub misnoted: Vec<(NodeId, LogQuery)>,
     pub convictions: HashMap<NodeId, usize>,
-    /// The states that have been checked upstream of another.
-    pub upstream: HashMap<(NodeId, Pattern, Time), Trust>,
-    /// For each node at which one of those was read, whether any contradicts its log.
-    pub has_false_state: HashMap<NodeId, bool>,
     pub compared: Vec<Compared<'w>>,
     /// See [`Prover::charge`].
     pub work: usize,
@@ -114,8 +110,6 @@ impl<'w> Prover<'w> {
             misnoted: Vec::new(),
             read: HashSet::default(),
             convictions: HashMap::default(),
-            upstream: HashMap::default(),
-            has_false_state: HashMap::default(),
             compared: Vec::new(),
             work: 0,
             unspent: 0.into(),
@@ -160,7 +154,7 @@ impl<'w> Prover<'w> {
             && self.faults.is_empty()
             && self.disproved.is_empty()
             && self.convictions.is_empty()
-            && self.upstream.is_empty()
+            && self.upstream().is_empty()
             && self.checked_from.is_none()
     }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use inquest_check::answer::{Kind, Status, Vertex};
 use inquest_check::{Answer, Question, Subject};
-use inquest_roster::Format;
+use inquest_roster::{Format, Hash};
 use inquest_rules::Cause;
 use itertools::Itertools;
 
@@ -255,4 +255,60 @@ fn no_draft_gets_a_liars_step_verified_or_steers_around_it() {
         assert!(proven.names_a_liar() && !proven.is_clean(), "without {}", dropped.id);
         assert!(proven.faults.iter().all(|it| it.node == "r-1"));
     }
+}
+
+/// Whatever a draft says, its check ends, names no correct node, and ties no receive to another send.
+#[test]
+fn a_scrambled_draft_verifies_no_false_message_and_names_nobody() {
+    for (story, (stage, question)) in stories().enumerate() {
+        let answer = stage.walk(question.clone()).1.answer;
+        for round in 0..40 {
+            let mut draws = (0..)
+                .map(|it: usize| usize::from(Hash::of_value("draw", &(story, round, it)).0[0]));
+            let (mut draft, mut draw) =
+                (answer.clone(), |below: usize| draws.next().unwrap() % below);
+            for _ in 0..=draw(4) {
+                let [at, other] = [0; 2].map(|_| draw(draft.vertices.len()));
+                let other = draft.vertices[other].clone();
+                let vertex = &mut draft.vertices[at];
+                match draw(9) {
+                    0 => vertex.causes.push(other.id),
+                    1 => (vertex.causes, vertex.trigger) = (vec![other.id.clone()], Some(other.id)),
+                    2 => vertex.trigger = Some(other.id),
+                    3 => vertex.behind = Some(other.id),
+                    4 => vertex.node = other.node,
+                    5 => (vertex.kind, vertex.withdrawal) = (Kind::Absent, draw(2) == 0),
+                    6 => vertex.id += [">", ">r-1", "0", "999999"][draw(4)],
+                    7 => draft.root = Some(other.id),
+                    _ => draft.vertices.reverse(),
+                }
+            }
+            let proven = stage.prove(question.clone(), &draft);
+            assert!(proven.faults.is_empty(), "story {story}, round {round}");
+            for vertex in proven.vertices.iter().filter(|it| it.status == Status::Verified) {
+                assert!(
+                    vertex.kind != Kind::InFlight,
+                    "story {story}, round {round}: nothing is in flight"
+                );
+                let cited = cited_by(&stage, vertex).filter(|_| vertex.kind == Kind::Receive);
+                assert!(
+                    cited.is_none_or(|it| it == vertex.causes),
+                    "story {story}, round {round}: {vertex:?}"
+                );
+            }
+        }
+    }
+}
+
+/// The compiler keeps a search from verifying anything. This keeps the kernel from using a search.
+#[test]
+fn the_kernel_does_not_name_the_search() {
+    let verdict = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("src/verdict");
+    let folders = ["kernel", "prover"].map(|it| verdict.join(it));
+    let files = folders.iter().flat_map(|it| {
+        it.read_dir().unwrap().map(|it| it.unwrap().path()).chain([it.with_extension("rs")])
+    });
+    let texts = files.map(|it| std::fs::read_to_string(it).unwrap()).collect_vec();
+    assert!(texts.iter().all(|it| !it.contains("Graph") && !it.contains("graph::")));
+    assert!(texts.iter().map(|it| it.lines().count()).sum::<usize>() < 5_000);
 }

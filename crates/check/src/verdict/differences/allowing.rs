@@ -122,8 +122,10 @@ impl<'w> Graph<'w> {
         let needed = past.read_all(self, keys).and_then(|()| {
             past.take_stock(self);
             let places = choices.iter().map(|(node, it)| (*node, it.position)).collect_vec();
-            let (kept, key) =
-                (&self.verifier.notes.steps, [fingerprint(&past), fingerprint(&("allow", places))]);
+            let (kept, key) = (
+                &self.verifier.trials().steps,
+                [fingerprint(&past), fingerprint(&("allow", places))],
+            );
             let found = kept.get(key).unwrap_or_else(|| {
                 let mut trials = past.set_up(End::Last, MAX_CHANGES)?;
                 let all = choices.iter().map(|&(node, choice)| {

@@ -51,7 +51,7 @@ impl<'w> Graph<'w> {
     ) -> bool {
         let cause = trails.iter().map(|trail| self.direct_cause(trail)).all_equal_value();
         let is_kept = !self.trails.dead_ends.is_empty()
-            && self.upstream.values().any(|it| matches!(it, Trust::Faulty(_)));
+            && self.upstream().values().any(|it| matches!(it, Trust::Faulty(_)));
         is_kept
             && matches!(cause, Ok(Some(at)) if self.is_event(at))
             && trails.iter().all(|trail| self.first_doubt(trail).is_none())

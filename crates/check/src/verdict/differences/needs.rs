@@ -151,7 +151,7 @@ impl<'w> Graph<'w> {
         let sources =
             (0..self.vertices.len()).filter_map(|at| self.place_of(self.direct_cause(&[at])?));
         let key = [fingerprint(past), fingerprint(&(places, sources.collect_vec()))];
-        let (kept, earlier) = (&self.verifier.notes.steps, take(&mut past.limits));
+        let (kept, earlier) = (&self.verifier.trials().steps, take(&mut past.limits));
         let found = kept
             .get(key)
             .unwrap_or_else(|| (self.try_in_turn(past, asked, records), past.limits.clone()));

@@ -54,7 +54,7 @@ impl<'w> Round<'w> {
         let (state, notes) =
             (fingerprint(&past), Vec::from_iter(past.notes().iter().map(|it| it.serial())));
         let key = fingerprint(&(notes, start, keys, before, after, from, to, spans_window));
-        let (past, kept) = (past.clone(), &graph.verifier.notes.steps);
+        let (past, kept) = (past.clone(), &graph.verifier.trials().steps);
         Self { past, start, node, change, kept, state, key, trial: None, skipped: Vec::new() }
     }
 

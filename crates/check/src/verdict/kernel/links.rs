@@ -78,7 +78,8 @@ impl<'w> Prover<'w> {
 
     pub(super) fn check_links(&mut self, draft: &Draft, checked: &mut Checked) {
         checked.edges = self.vertices.iter().map(|it| it.next.len()).collect();
-        let is_plain = map(&self.vertices, |at, _| self.has_plain_edges(at));
+        let is_plain =
+            map(&self.vertices, |at, _| self.has_plain_edges(at) && self.has_plain_trigger(at));
         let with_gaps = HashSet::from_iter(self.gaps.iter().filter_map(|gap| gap.under));
         for near in is_plain.into_iter().positions(|it| !it) {
             for far in self.vertices[near].next.clone() {
@@ -91,13 +92,11 @@ impl<'w> Prover<'w> {
                     }
                 }
             }
-            if !with_gaps.contains(&near) && !self.shows_its_causes(near) {
+            let is_whole = with_gaps.contains(&near) || self.shows_its_causes(near);
+            if self.vertices[near].trust == Trust::Verified
+                && !(is_whole && self.has_true_trigger(near))
+            {
                 self.refuse(near);
-            }
-        }
-        for at in 0..self.vertices.len() {
-            if self.vertices[at].trust == Trust::Verified && !self.has_true_trigger(at) {
-                self.refuse(at);
             }
         }
         for &(from, to) in &draft.behind {
@@ -171,21 +170,29 @@ impl<'w> Prover<'w> {
         }
     }
 
-    /// Its trigger must be at the other end of an edge, and not be a mere condition.
+    /// Whether it has no trigger, or one that is on an edge and is not among its mere conditions.
+    fn has_plain_trigger(&self, at: usize) -> bool {
+        self.vertices[at].trigger.is_none_or(|trigger| {
+            let is_named =
+                |step: &Step| step.trigger() == self.step_at(trigger).map(|it| it.record.position);
+            self.has_edge(at, trigger)
+                && (self.step_at(at).is_some_and(is_named) || !self.cites(at, trigger))
+        })
+    }
+
     fn has_true_trigger(&mut self, at: usize) -> bool {
-        let Some(trigger) = self.vertices[at].trigger else { return true };
-        let (near, far) = if self.forward { (trigger, at) } else { (at, trigger) };
-        let named =
-            self.step_at(at).zip(self.step_at(trigger)).map(|(it, by)| (it, by.record.position));
-        // A search through a wide vertex's edges for each of them would take their square.
-        let is_edge =
-            self.forward && self.cites(at, trigger) || self.vertices[near].next.contains(&far);
-        is_edge
-            && named.is_none_or(|(step, position)| {
-                step.trigger() == Some(position)
-                    || !self.cites(at, trigger)
-                    || self.led_to(at, step, position) != Held::No
-            })
+        let trigger = self.vertices[at].trigger.filter(|&it| self.has_edge(at, it));
+        let steps = self.step_at(at).zip(trigger.and_then(|it| self.step_at(it)));
+        self.has_plain_trigger(at)
+            || steps.is_some_and(|(step, by)| self.led_to(at, step, by.record.position) != Held::No)
+    }
+
+    fn has_edge(&self, effect: usize, cause: usize) -> bool {
+        match self.forward {
+            // A search through a wide vertex's edges for each of them would take their square.
+            true => self.cites(effect, cause) || self.vertices[cause].next.contains(&effect),
+            false => self.vertices[effect].next.contains(&cause),
+        }
     }
 
     fn edge(&mut self, effect: usize, cause: usize) -> Held {
@@ -252,6 +259,7 @@ impl<'w> Prover<'w> {
             return Held::proven_if(self.passes_once(self.vertices[at].id.node(), &span, at));
         }
         match self.led_to(at, step, earlier.position) {
+            _ if message_in(&step.record).is_some() => Held::No,
             Held::No if !matches!(self.question.follow(), Follow::Triggers | Follow::Effects) => {
                 Held::No
             }

@@ -34,7 +34,23 @@ pub(in crate::verdict) struct Compared<'w> {
     pub cell: Option<usize>,
 }
 
+/// A node's keys at a time.
+type State = (NodeId, Pattern, Time);
+
+#[derive(Default)]
+pub(super) struct Ledger {
+    /// The states that have been checked upstream of another.
+    upstream: HashMap<State, Trust>,
+    /// For each node at which one of those was read, whether any contradicts its log.
+    pub has_false_state: HashMap<NodeId, bool>,
+}
+
 impl<'w> Prover<'w> {
+    /// The states that [`Self::verify_upstream`] has checked.
+    pub fn upstream(&self) -> &HashMap<State, Trust> {
+        &self.ledger.records.upstream
+    }
+
     /// Checks the records among the vertices from `first` on.
     pub fn check_records(&mut self, first: usize) {
         self.open_blocks(first);
@@ -99,8 +115,8 @@ impl<'w> Prover<'w> {
                 let new = queue
                     .iter()
                     .map(|(state, _)| state)
-                    .filter(|it| !self.upstream.contains_key(it));
-                let new = new.take(MAX_UPSTREAM.saturating_sub(self.upstream.len()));
+                    .filter(|it| !self.ledger.records.upstream.contains_key(it));
+                let new = new.take(MAX_UPSTREAM.saturating_sub(self.ledger.records.upstream.len()));
                 let states =
                     new.map(|(node, keys, at)| (*node, LogQuery::interval(keys, *at, *at)));
                 self.screen_all(&states.collect_vec());
@@ -108,9 +124,9 @@ impl<'w> Prover<'w> {
             left_in_level -= 1;
             let Some((state, below)) = queue.pop_front() else { break };
             let holder = state.0;
-            let found = match self.upstream.get(&state) {
+            let found = match self.ledger.records.upstream.get(&state) {
                 Some(known) => known.clone(),
-                None if self.upstream.len() >= MAX_UPSTREAM => {
+                None if self.ledger.records.upstream.len() >= MAX_UPSTREAM => {
                     if !std::mem::replace(&mut is_cut, true) {
                         let reason = "too much lies upstream; narrow the question";
                         self.gap(holder, under, GapReason::Limit(reason));
@@ -120,10 +136,11 @@ impl<'w> Prover<'w> {
                 None => {
                     let query = LogQuery::interval(&state.1, state.2, state.2);
                     let (found, replay) = self.verify_replay(holder, query, under);
-                    self.upstream.insert(state.clone(), found.clone());
+                    self.ledger.records.upstream.insert(state.clone(), found.clone());
                     self.relied_on.insert(holder);
                     if let Some(Replay { offence, .. }) = replay {
-                        *self.has_false_state.entry(holder).or_default() |= offence.is_some();
+                        *self.ledger.records.has_false_state.entry(holder).or_default() |=
+                            offence.is_some();
                     }
                     let sends = replay.into_iter().flat_map(Replay::relied_sends);
                     for (peer, keys) in sends {
@@ -145,7 +162,7 @@ impl<'w> Prover<'w> {
         while let Some((state, doubt)) = doubted.pop() {
             let below = resting_on.remove(&state).into_iter().flatten();
             doubted.extend(below.map(|below| (below, doubt.clone())));
-            self.upstream.entry(state).and_modify(|known| known.lower_to(doubt));
+            self.ledger.records.upstream.entry(state).and_modify(|known| known.lower_to(doubt));
         }
         trust
     }

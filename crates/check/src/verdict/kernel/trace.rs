@@ -112,7 +112,7 @@ impl Prover<'_> {
         if !send.is_outgoing() || !dead_ends.contains(&at) {
             return Some(false);
         }
-        self.has_false_state.get(&send.peer()).copied()
+        self.ledger.records.has_false_state.get(&send.peer()).copied()
     }
 
     /// A message in flight, or a value that did not last and has no edges to what it rested on.

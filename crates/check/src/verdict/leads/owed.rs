@@ -129,7 +129,7 @@ impl<'w> Graph<'w> {
                 staying.collect()
             }
             (Subject::WhyNot { .. }, Some(root)) if self.step_at(root).is_some() => {
-                let states = self.upstream.iter().filter(|(_, trust)| is_false(trust));
+                let states = self.upstream().iter().filter(|(_, trust)| is_false(trust));
                 let states = states.filter(|((.., time), _)| *time == self.question.scope.to);
                 states.map(|((node, keys, _), _)| (*node, keys.clone(), root)).sorted().collect()
             }

@@ -175,7 +175,7 @@ impl<'w> Graph<'w> {
         past.read_all(self, keys).ok().filter(|()| period.since < period.until)?;
         past.take_stock(self);
         let name = fingerprint(&("link", place, goal.record.position, link.is_chain));
-        let (kept, key) = (&self.verifier.notes.steps, [fingerprint(&past), name]);
+        let (kept, key) = (&self.verifier.trials().steps, [fingerprint(&past), name]);
         let holds = kept.get(key).unwrap_or_else(|| {
             let mut trials = past.set_up(End::Last, MAX_CHANGES).ok()?;
             let one = trials.changes().iter().position(|it| it.place() == Some(place))?;
