@@ -290,7 +290,8 @@ fn a_scrambled_draft_verifies_no_false_message_and_names_nobody() {
                     vertex.kind != Kind::InFlight,
                     "story {story}, round {round}: nothing is in flight"
                 );
-                let cited = cited_by(&stage, vertex).filter(|_| vertex.kind == Kind::Receive);
+                let cited = cited_by(&stage, vertex)
+                    .filter(|_| vertex.kind == Kind::Receive && proven.complete);
                 assert!(
                     cited.is_none_or(|it| it == vertex.causes),
                     "story {story}, round {round}: {vertex:?}"

@@ -80,7 +80,8 @@ impl<'w> Prover<'w> {
         checked.edges = self.vertices.iter().map(|it| it.next.len()).collect();
         let is_plain =
             map(&self.vertices, |at, _| self.has_plain_edges(at) && self.has_plain_trigger(at));
-        let with_gaps = HashSet::from_iter(self.gaps.iter().filter_map(|gap| gap.under));
+        let gaps =
+            HashSet::from_iter(self.gaps.iter().filter_map(|gap| Some((gap.under?, gap.node))));
         for near in is_plain.into_iter().positions(|it| !it) {
             for far in self.vertices[near].next.clone() {
                 let (effect, cause) = if self.forward { (far, near) } else { (near, far) };
@@ -92,7 +93,7 @@ impl<'w> Prover<'w> {
                     }
                 }
             }
-            let is_whole = with_gaps.contains(&near) || self.shows_its_causes(near);
+            let is_whole = self.shows_its_causes(near, |node| gaps.contains(&(near, node)));
             if self.vertices[near].trust == Trust::Verified
                 && !(is_whole && self.has_true_trigger(near))
             {
@@ -156,17 +157,24 @@ impl<'w> Prover<'w> {
         node == self.vertices[effect].id.node() && step.cites(position)
     }
 
-    /// Whether a step has an edge to each cause that its kind of question shows. [`super::trace`] takes the others.
-    fn shows_its_causes(&self, at: usize) -> bool {
+    /// Whether a step has an edge to each cause that its kind of question shows, or a gap at that log.
+    /// [`super::trace`] takes the others.
+    fn shows_its_causes(&self, at: usize, has_gap: impl Fn(NodeId) -> bool) -> bool {
         let Some(step) = self.step_at(at).filter(|it| !self.forward && !it.standing) else {
             return true;
         };
         let next =
             HashSet::from_iter(self.vertices[at].next.iter().map(|&it| &self.vertices[it].id));
-        match message_in(&step.record) {
-            Some(message) => next.iter().any(|it| it.node() == message.tuple.peer()),
-            None => (step.local_causes().into_iter())
-                .all(|it| next.contains(&Id::Record(self.vertices[at].id.node(), it))),
+        let node = self.vertices[at].id.node();
+        match message_in(&step.record).map(|it| it.tuple.peer()) {
+            Some(sender) => has_gap(sender) || next.iter().any(|it| it.node() == sender),
+            None => {
+                has_gap(node)
+                    || step
+                        .local_causes()
+                        .into_iter()
+                        .all(|it| next.contains(&Id::Record(node, it)))
+            }
         }
     }
 
@@ -218,7 +226,8 @@ impl<'w> Prover<'w> {
                 match self.explains_absence((*node, keys), cause) {
                     true => Held::Proven,
                     false => Held::tried_if(
-                        self.may_bear_on(cause, keys) || self.is_of_the_address(cause),
+                        self.may_bear_on(cause, keys)
+                            || self.is_asked_about(effect) && self.may_bear_on_the_question(cause),
                     ),
                 }
             }
@@ -343,10 +352,6 @@ impl<'w> Prover<'w> {
 
     /// Whether the rules can carry a change between a vertex and the question, or a choice that it lies behind.
     fn may_lie_behind(&mut self, from: usize, to: usize) -> bool {
-        let asked = match self.question.subject.about().1 {
-            Some(pattern) if !self.forward => pattern.covering(),
-            _ => Vec::from_iter(self.root.and_then(|root| self.keys_of(root))),
-        };
         let is_choice = |it: &Step| {
             it.record.entry.event().is_some_and(|it| matches!(it.cause, Cause::Choice { .. }))
         };
@@ -357,11 +362,16 @@ impl<'w> Prover<'w> {
         };
         let follows =
             earlier.zip(self.keys_of(to)).is_some_and(|(at, keys)| self.may_bear_on(at, &keys));
-        follows || !self.forward && asked.iter().any(|keys| self.may_bear_on(to, keys))
+        follows || !self.forward && self.may_bear_on_the_question(to)
     }
 
-    fn is_of_the_address(&self, at: usize) -> bool {
-        self.is_about_an_address() && self.is_asked_about(at)
+    /// Of an address, that is on any prefix that covers it.
+    fn may_bear_on_the_question(&mut self, cause: usize) -> bool {
+        let asked = match self.question.subject.about().1 {
+            Some(pattern) => pattern.covering(),
+            None => Vec::from_iter(self.root.and_then(|root| self.keys_of(root))),
+        };
+        asked.iter().any(|keys| self.may_bear_on(cause, keys))
     }
 
     fn may_bear_on(&mut self, cause: usize, keys: &Pattern) -> bool {
