@@ -1,0 +1,90 @@
+# A kernel that checks drafts, and older answers as drafts
+
+## The problem
+
+"Verified" rested on all of `check`. A search could call `take_as_read` on any absence, add links that nothing checked, and choose which checks ran.
+One type, `Graph`, held both the checks' state and the search's. And about 140 lines asked which checker had saved a file, since today's search
+had to run on an old proof's pages.
+
+## The kernel
+
+A search fills a `Prover` with vertices and edges, and hands over a `Draft`. `Prover::check` gives a `Checked`, and an answer takes its statuses from that alone.
+
+| option | result |
+|---|---|
+| Search first with no checks, then check the draft | Not built. Searches steer by statuses (leads, hunts, cures), so each vertex would be checked twice, or the searches rewritten. |
+| The search may have a vertex checked early, and the kernel makes up the rest | Chosen. The search says when, and never how. A private ledger keeps anything from being checked twice. |
+| A crate for the kernel | Left for a time when nobody edits these files. Module privacy holds the boundary until then: `Mark::settle`, `Checked` and the ledger are the kernel's, and an `impl Prover` cannot reach the search. |
+
+`Graph` derefs to `Prover`, so the search's code stayed as it was, but for about 50 borrows.
+
+Mutating drafts found what the old checks had left to the search:
+
+- A message that had arrived passed as in flight. Only the receiver's replay was checked, not what it showed.
+- An absence, or a tuple that stayed, was never held against its own lookup. The root's replay was the search's choice.
+- No edge was checked at all.
+
+**What it does not do.**
+
+- It runs no trials. For a link that only a trial shows, it demands that the rules can carry a change from one end to the other (`Program::upstream`), at any node. That refuses another prefix or another job, and not a bystander of the same one. So the client still runs the search.
+- The lists of observed tables, and their `doubt` rules, are still the search's.
+- A search can drop a gap that an early check has listed. The vertex stays unverified.
+
+**Size.** `kernel/` and `prover/` have 2,540 lines, and `rule/` 2,800. With the comparisons of links, cells and losses, the `impl Prover` files have 5,900. The lookups in `queries/` are trusted too.
+
+**Wrong guess.** After 887 stories and 240 cases with no refused link, the rules for links seemed whole. A sweep then found that a trial's edge from an address to a cause of one of its prefixes was refused, one seed in 70. A new kind of link needs a sweep.
+
+## Older answers
+
+The file's graph becomes a draft (`verdict/claims.rs`). The counts are for 212 answers of 0.4.0, of which 60 are known to be wrong.
+
+| option | true ones refused, of 152 | wrong ones that pass, of 60 |
+|---|---|---|
+| Each lookup has its own excuse (before) | 12 | 0 |
+| The draft alone | about 6 | about 37 |
+| The draft, and today's search too where it lacks no page (chosen) | 7 | 23 |
+| The same, with any lasting gap of a search that lacks pages | no fewer, and one true answer of 0.5.0 more | 23 |
+| Exit 3 wherever a cause rests on a trial | most why-nots in a large fleet | not measured |
+
+The 23 have true vertices, and name a bystander or omit a cause. They exit 0 with a `CHECKS` line, and the cluster can refute them. That is the price of deleting the branches.
+A saver can always withhold a page that only the search reads, so the second search guards against an old release's mistakes, and not against a forger.
+
+Of 0.5.0, all 151 answers from a cluster of 20 with two liars pass, and all five from 2,400 nodes. Of 2,599 from its own tests, today's search finds other causes for about 20, most of them its known issues.
+Up to 15 more, all on observed tables, lack the page of an observation: a search meets one in a span or as a snapshot's copy, and `claims.rs` can only guess which.
+
+A draft is read with three differences, each `claims.is_some()` in one line: two lookups that only a search uses are skipped, and a trace may begin without the pages that place the lookback.
+Turning off cells, or the solving of sums, proved no further file.
+
+## Recorded answers
+
+Whole answers would be 5 MB, and any two changes would conflict in them. So a record has one line for each: a summary, and a hash of all but `stats`. The answers stay in the temporary folder, and a failure names the two files to compare.
+
+## What is left, and can be done mechanically
+
+Paths are under `crates/check/src`. Each crate depends only on those above it.
+
+| crate | moves in |
+|---|---|
+| `sealed` | `seal*`, `cluster`, `view`, `lookup`, `evidence/`, `rule/`, `notes*` but `notes/fetch`, `losses`, `lost_seal`, `conflict`, `attestation`, `meter`, `memo`, `cap`, `question`, `observed`, `answer*` |
+| `proof` | `queries/`, `log_check*`, `notes/fetch`, `verifier`, `verdict/{kernel*,prover*,accounts,addresses,away,cells,confront,cut_offs,directories,findings,gaps,known,losses*,members,notes,notes/filed,parallel,records,retry,screen,sends,strangers,work}` |
+| `whatif` | `verdict/{differences/{past*,round,trials*},absences/{runner*,fleet,rehearsal},notes/models}`. These are methods of `Graph`, so this takes the rewrite onto one `World`, and is not mechanical. Until then they go with `explain`. |
+| `explain` | The rest of `verdict/`, but `render*` |
+| `check` | `verdict/render*`, `saved/` |
+
+First:
+
+1. Move `Session` (from `queries/receipt.rs`), `Citations` (`queries/effects/citers.rs`) and `first_that_holds` (`queries/mod.rs`) into `rule/`. `View` caches the first two, and `notes/own.rs` calls the third.
+2. Move the `impl Prover` block of `verdict/programs.rs` into `prover/programs.rs`.
+3. Move the declarations and exports of `notes/{models,offers,suspects}` out of `verdict/notes.rs`.
+4. Make the `impl Verifier` of `verdict/mod.rs` a trait, and each `pub(crate)` that crosses a crate `pub`.
+
+`queries/` holds the search's lookups too (`trail*`, `absence*`, `effects*`), because `LogQuery` is one enum on the wire. To take those out of `proof` needs a second enum.
+
+| rename | to |
+|---|---|
+| `Toll`, `Hindrance`, `Outset` | `CureCost`, `LoggedObstacle`, `WhyNotStart` |
+| `Undoing`, `Lawful`, `Upholder` | `WhyTrials`, `HonestRun`, `SupportingBelief` |
+| `Strangers`, `Unquiet` | `UnknownSenders`, `ActiveSenders` |
+| `Sighting`, and in `verdict/observed` `Spell` and `Account` | `NodeObservation`, `Lifetime`, `Attribution` |
+| `Arrears`, `Brake`, `Crew`, `Scribe` (outside `check`) | `ReplayBacklog`, `SpareLimit`, `WorkerPool`, `LogWriter` |
+| `Graph`, `verdict/trust.rs`, `verdict/records.rs` | `Search`, `draft.rs`, `receives.rs`. Rename the seven local types called `Search` first. |
