@@ -303,6 +303,7 @@ fn a_scrambled_draft_verifies_no_false_message_and_names_nobody() {
 
 /// The compiler keeps a search from verifying anything. This keeps the kernel from using a search.
 #[test]
+#[expect(clippy::disallowed_methods, reason = "it reads the source")]
 fn the_kernel_does_not_name_the_search() {
     let verdict = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("src/verdict");
     let folders = ["kernel", "prover"].map(|it| verdict.join(it));
