@@ -18,6 +18,7 @@ A patch beside an entry has the code that it discusses.
 - [Reading the notaries' log of notes](reading-the-fleets-notes.md)
 - [A late seal steered the search for leads](a-late-seal-steered-the-leads.md)
 - [A kernel that checks drafts, and older answers as drafts](a-kernel-that-checks-drafts.md)
+- [One log of the fleet's notes](one-log-of-the-fleets-notes.md)
 - [Older saved answers keep their own excuses](no-general-excuse-for-older-proofs.md)
 - [A log says when its node was away](a-log-says-when-its-node-was-away.md)
 - [A node never gives up data on a timer](never-give-up-on-a-timer.md)

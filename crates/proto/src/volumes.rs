@@ -153,7 +153,7 @@ impl Volumes {
             return;
         };
         lacking.tries = lacking.tries.saturating_add(1);
-        if lacking.tries == 2 * QUICK_TRIES && is_notary {
+        if lacking.tries == QUICK_TRIES * 3 / 2 && is_notary {
             let time = volume.time.timestamp();
             tracing::warn!(
                 "this notary lacks the fleet's notes from around {time}, and still seeks them"

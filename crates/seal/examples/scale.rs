@@ -14,6 +14,8 @@ use rand::seq::SliceRandom;
 
 /// Has 10 peaks, about as many as a log of 30 days has on average.
 const BLOCKS: u64 = 0b111_1111_1110_0000;
+/// As in the standard load.
+const BLOCKS_PER_INPUT: u64 = 4;
 
 fn main() {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
@@ -23,7 +25,9 @@ fn main() {
 
     let mut fleet = Fleet::with_history(nodes, 1, BLOCKS);
     fleet.network = Network { delay_ms: 5..=10, loss: 0.0, metered: true };
-    fleet.machines.iter_mut().for_each(|machine| machine.has_notes = true);
+    for machine in &mut fleet.machines {
+        (machine.has_notes, machine.blocks_per_input) = (true, Some(BLOCKS_PER_INPUT));
+    }
     fleet.start_all();
     let first_ms = fleet.run_until(60_000, |fleet| fleet.promises.height() > 0);
     let all_ms = first_ms + fleet.run_until(60_000, Fleet::is_healthy);

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use inquest_check::seal::{Excerpt, Row, Seal, SealedLoss};
 use inquest_log::notes::{NotesProof, Plan, SealedNotes, report_bytes};
-use inquest_log::{Extension, Head, Log, Packer, PageRef, PageSet};
+use inquest_log::{Entry, Extension, Head, Log, Packer, PageRef, PageSet, Record};
 use inquest_roster::{Incarnation, NodeId, Rosters, SecretKey, Signed, Signer, Time, encode};
-use inquest_rules::TableId;
+use inquest_rules::{Cause, Event, TableId, Tuple};
 use inquest_seal::recovery::{Link, LogCopy};
 use inquest_seal::{
     Message, Notary, NotaryOutput, Now, Report, Reporter, ReporterOutput, Save, Saved, Sealing,
@@ -51,6 +51,8 @@ pub struct Machine {
     pub last_row: Option<Arc<Excerpt>>,
     /// Whether each of its blocks has a page of notes.
     pub has_notes: bool,
+    /// If so, only one block in so many has, and it changes an input.
+    pub blocks_per_input: Option<u64>,
     /// The pages that its notary has handed on.
     pub notes_kept: BTreeSet<(NodeId, PageRef)>,
     sealed_notes: Option<SealedNotes>,
@@ -115,6 +117,7 @@ impl Machine {
             sealed_version: 0,
             last_row: None,
             has_notes: false,
+            blocks_per_input: None,
             notes_kept: BTreeSet::new(),
             sealed_notes: None,
             tail: None,
@@ -353,14 +356,20 @@ impl Machine {
         let Signer { incarnation, roster_version, .. } = process.signer;
         (!self.stuck).then(|| {
             // Another plan makes a page.
-            let tables = [TableId(self.log.head().blocks as u8 % 2)].into_iter().collect();
+            let blocks = self.log.head().blocks;
+            let table = if self.blocks_per_input.is_some() { 1 } else { blocks as u8 % 2 };
+            let tables = [TableId(table)].into_iter().collect();
+            let closed = Time(at_us / 1_000 - self.closes_early_ms);
+            let turn = blocks + u64::from(self.node.0);
+            if self.blocks_per_input.is_some_and(|every| turn.is_multiple_of(every)) {
+                let tuple = Tuple::new(&[2, turn as u8 % 8], &[turn as u8]);
+                let event = Event { tuple, present: true, cause: Cause::Input };
+                let entry = Entry::Event { event, note: None };
+                self.log.push(&Record { position: 0, time: closed, step: 0, entry });
+            }
             let plan = Plan { tables, keep_ms: 0, max_bytes: 1 << 10, edit: None };
             self.log.plan_notes(self.has_notes.then_some(plan));
-            let block = self.log.close(
-                Time(at_us / 1_000 - self.closes_early_ms),
-                incarnation,
-                roster_version,
-            );
+            let block = self.log.close(closed, incarnation, roster_version);
             self.extension.push(&block);
             self.pages.extend(block.pages);
             self.tail.insert(process.signer.sign(block.head)).clone()
