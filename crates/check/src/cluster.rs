@@ -135,7 +135,10 @@ impl Cluster {
 
     /// What a block under this roster version notes. None before format 3.
     pub fn plan_for_notes(&self, version: u32) -> Option<Plan> {
-        let plan = Plan::of(self.program(version)?, self.rosters.version(version)?);
+        let plan = Plan {
+            checkpoints_versions: self.rosters.has_format(version, Format::Fifth),
+            ..Plan::of(self.program(version)?, self.rosters.version(version)?)
+        };
         self.rosters.has_format(version, Format::Third).then_some(plan)
     }
 

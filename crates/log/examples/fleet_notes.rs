@@ -124,7 +124,13 @@ impl Load {
         let max_bytes = report_bytes(roster) / 4;
         Self {
             packers: vec![Packer::new(); nodes],
-            plan: Plan { tables, keep_ms: u64::MAX, max_bytes, edit: None },
+            plan: Plan {
+                tables,
+                keep_ms: u64::MAX,
+                max_bytes,
+                checkpoints_versions: true,
+                edit: None,
+            },
             ranks: WeightedIndex::new(ranks).unwrap(),
             rng,
             peers,

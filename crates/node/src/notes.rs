@@ -97,6 +97,7 @@ mod tests {
             tables: <_>::default(),
             keep_ms: 0,
             max_bytes: 99,
+            checkpoints_versions: false,
             edit: None,
         }));
         let pages: PageSet =

@@ -48,7 +48,13 @@ impl Writing {
             rng: ChaCha8Rng::seed_from_u64(seed),
             packer: Packer::new().with_snapshot_floor(64),
             pages: PageSet::new(),
-            plan: Plan { tables, keep_ms: 20_000, max_bytes: REPORT_BYTES / 4, edit: None },
+            plan: Plan {
+                tables,
+                keep_ms: 20_000,
+                max_bytes: REPORT_BYTES / 4,
+                checkpoints_versions: true,
+                edit: None,
+            },
             heads: Vec::new(),
             signer: Signer::new(key, &rosters, NodeId(0), Incarnation::default()),
         }

@@ -29,6 +29,9 @@ pub struct Plan {
     pub keep_ms: u64,
     /// The most that a checkpoint or a block's changes may take. Readers turn to the log for more.
     pub max_bytes: usize,
+    /// Whether each roster version brings a checkpoint, since it may begin a log of the fleet's notes. Only
+    /// from roster format 5 on: compacted blocks are rebuilt with the pages that their release wrote.
+    pub checkpoints_versions: bool,
     /// Changes each page before it is written. Only a liar has a use for this.
     #[doc(hidden)]
     pub edit: Option<fn(&mut Body)>,
@@ -68,6 +71,7 @@ impl Plan {
             tables: program.noted_tables().into_iter().filter(is_given).collect(),
             keep_ms: roster.timing.lookback_ms.saturating_add(LONGEST_WINDOW_MS),
             max_bytes: report_bytes(roster) / 4,
+            checkpoints_versions: false,
             edit: None,
         }
     }
@@ -135,7 +139,6 @@ impl Writer {
         let Some(plan) = self.plan else { return (self.last, self.state) = (None, None) };
         let goes_on = self.state.as_ref().is_some_and(|state| state.tables == plan.tables);
         let last = self.last.as_ref().and_then(|page| page.body().ok());
-        // A new roster version may begin a log of the fleet's notes, which needs a checkpoint.
         let is_owed = has_snapshot || last.is_none_or(|last| last.roster_version != roster_version);
         if self.state.is_none() && !is_owed {
             return;
@@ -163,7 +166,8 @@ impl Writer {
         let [checkpoint, since] = self.sizes;
         let is_due = since >= checkpoint.max(MIN_BYTES_BETWEEN_CHECKPOINTS);
         let mut body = Body { roster_version, changes, book: None };
-        if is_due || is_owed || body.changes.is_none() {
+        if is_due || has_snapshot || is_owed && plan.checkpoints_versions || body.changes.is_none()
+        {
             state.forget_until(span[1].minus_ms(plan.keep_ms));
             body.book = Some(state.book()).filter(|book| fits(encode(book)));
             if body.book.is_none() {

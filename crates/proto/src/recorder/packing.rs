@@ -246,7 +246,13 @@ mod tests {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let (mut plain, incarnation) = (Packer::new(), Incarnation::default());
         let mut packing = Packing::new(Packer::new(), |job| drop(std::thread::spawn(job)));
-        let plan = Plan { tables: <_>::default(), keep_ms: 0, max_bytes: 1 << 10, edit: None };
+        let plan = Plan {
+            tables: <_>::default(),
+            keep_ms: 0,
+            max_bytes: 1 << 10,
+            checkpoints_versions: false,
+            edit: None,
+        };
         plain.plan_notes(Some(plan));
         let mut closing = None;
         for time in (1..400).map(Time) {

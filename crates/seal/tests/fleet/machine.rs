@@ -367,7 +367,13 @@ impl Machine {
                 let entry = Entry::Event { event, note: None };
                 self.log.push(&Record { position: 0, time: closed, step: 0, entry });
             }
-            let plan = Plan { tables, keep_ms: 0, max_bytes: 1 << 10, edit: None };
+            let plan = Plan {
+                tables,
+                keep_ms: 0,
+                max_bytes: 1 << 10,
+                checkpoints_versions: true,
+                edit: None,
+            };
             self.log.plan_notes(self.has_notes.then_some(plan));
             let block = self.log.close(closed, incarnation, roster_version);
             self.extension.push(&block);
