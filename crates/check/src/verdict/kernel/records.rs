@@ -142,7 +142,8 @@ impl<'w> Prover<'w> {
                         *self.ledger.records.has_false_state.entry(holder).or_default() |=
                             offence.is_some();
                     }
-                    let sends = replay.into_iter().flat_map(Replay::relied_sends);
+                    let program = self.cluster.latest_program();
+                    let sends = replay.into_iter().flat_map(|it| it.relied_sends(program));
                     for (peer, keys) in sends {
                         let at = self.last_state_by(peer, state.2);
                         queue.push_back(((peer, keys, at), Some(state.clone())));

@@ -180,9 +180,8 @@ impl Prover<'_> {
         let accounts = self.compared.iter().take_while(|_| !self.held.is_empty());
         accounts.filter(|it| it.waiting.is_some()).flat_map(|compared| {
             let account = compared.beliefs;
-            let logged = account.records.iter().map(|belief| belief.at.before);
-            let relied = logged.filter(|&it| account.relied_on.is_some_and(|first| first <= it));
-            relied.map(|position| Unshown::at(account.node, position, None))
+            let relied = account.records.iter().filter(|it| it.is_relied_on);
+            relied.map(|it| Unshown::at(account.node, it.at.before, None))
         })
     }
 

@@ -174,6 +174,42 @@ fn tree() -> Stage {
 }
 
 #[test]
+fn a_covering_prefix_is_searched_only_if_it_could_bring_the_address_back() {
+    let mut stage = tree();
+    stage.put(0, "originate(10.0.0.0/8)");
+    stage.put(0, "originate(10.7.7.0/24)");
+    let filter = format!("r-99@{}", stage.put(99, "deny(r-199, 10.0.0.0/8)"));
+    stage.wait(3);
+    let withdrawal = format!("r-0@{}", stage.retract(0, "originate(10.7.7.0/24)"));
+    stage.wait(3);
+    let answer = stage.why_not(199, "route(10.7.7.7)");
+    assert!(answer.is_clean() && answer.vertices.len() < 100, "{}", answer.vertices.len());
+    assert!(answer.root_causes.iter().sorted().eq([&withdrawal, &filter]), "{answer:?}");
+}
+
+#[test]
+fn a_large_table_is_followed_upstream_only_along_its_own_routes() {
+    // r-1 hears 100 routes from r-2 and uses one, from r-4. r-2 has the rest from r-5.
+    let links = [(0, 1, 1), (1, 2, 1), (2, 3, 1), (3, 4, 1), (2, 5, 1), (5, 6, 1), (6, 7, 1)];
+    let mut stage = Stage::of(8, STANDARD, &links);
+    for (node, third) in [0, 7].into_iter().cartesian_product(0..100) {
+        stage.put(node, &format!("originate(11.0.{third}.0/24)"));
+    }
+    stage.put(4, &format!("originate({PREFIX})"));
+    stage.wait(3);
+    let get =
+        |stage: &Stage| stage.ask(Subject::Get { node: id(1), pattern: stage.pattern("route") });
+    let answer = get(&stage);
+    assert!(answer.is_clean() && answer.tuples.len() == 101, "{:?}", answer.missing);
+    assert!(answer.stats.nodes <= 6, "{:?}", answer.stats);
+
+    stage.nodes[3].conduct = Conduct::Deaf;
+    stage.retract(4, &format!("originate({PREFIX})"));
+    stage.wait(3);
+    assert!(get(&stage).faults.iter().map(|it| &it.node).dedup().eq(["r-3"]));
+}
+
+#[test]
 fn a_liar_that_made_up_the_old_cost_is_named_beside_the_withdrawal() {
     let (mut stage, origin) = (tree(), format!("originate({PREFIX})"));
     stage.put(0, &origin);

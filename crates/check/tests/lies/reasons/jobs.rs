@@ -107,6 +107,17 @@ fn a_long_chain_does_not_take_a_round_trip_a_hop() {
 }
 
 #[test]
+fn a_hung_task_is_tested_from_the_logs_of_its_job() {
+    let mut stage = Stage::of(100, STANDARD, &[]);
+    submit(&mut stage, &shuffle(2), 1);
+    work(&mut stage, Some(0));
+    let answer = stage.why_not(0, "done(j)");
+    let cause = answer.vertices.iter().find(|it| answer.root_causes == [&*it.id]).unwrap();
+    assert!(cause.tuple.starts_with("finish(j, t0") && cause.tested == Some(true), "{cause:?}");
+    assert!(answer.is_clean() && answer.stats.nodes <= 6, "{:?}", answer.stats);
+}
+
+#[test]
 fn an_eviction_that_was_made_good_is_not_blamed() {
     for is_taken_back in [true, false] {
         let mut stage = Stage::new(&[]);
