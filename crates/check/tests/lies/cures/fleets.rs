@@ -188,6 +188,28 @@ fn a_covering_prefix_is_searched_only_if_it_could_bring_the_address_back() {
 }
 
 #[test]
+fn the_prefix_that_had_the_asked_value_is_explained_behind_a_longer_one() {
+    for is_filter in [false, true] {
+        let mut stage = tree();
+        stage.put(49, "originate(10.7.7.0/28)");
+        if is_filter {
+            stage.put(99, "originate(10.7.7.0/28)");
+        }
+        stage.wait(3);
+        let (node, position) = match is_filter {
+            true => (99, stage.put(99, "deny(r-199, 10.7.7.0/28)")),
+            false => (49, stage.retract(49, "originate(10.7.7.0/28)")),
+        };
+        stage.put(0, "originate(10.7.7.0/29)");
+        stage.wait(3);
+        let cost = if is_filter { 1 } else { 2 };
+        let answer = stage.why_not(199, &format!("route(10.7.7.1, r-99, {cost})"));
+        let cause = format!("r-{node}@{position}");
+        assert!(answer.is_clean() && answer.root_causes.contains(&cause), "{answer:?}");
+    }
+}
+
+#[test]
 fn a_large_table_is_followed_upstream_only_along_its_own_routes() {
     // r-1 hears 100 routes from r-2 and uses one, from r-4. r-2 has the rest from r-5.
     let links = [(0, 1, 1), (1, 2, 1), (2, 3, 1), (3, 4, 1), (2, 5, 1), (5, 6, 1), (6, 7, 1)];
