@@ -29,7 +29,7 @@ pub(crate) use self::outset::{Fate, Outset, WhyNotFinding, covering_inputs};
 pub(crate) use self::premises::{LastChange, Premises};
 pub(crate) use self::severed::Dropped;
 use self::spare::floods_at;
-pub(crate) use self::spare::{SMALL_FLEET, floods};
+pub(crate) use self::spare::{SMALL_FLEET, floods, spreads};
 use self::sweep::{Instant, Sweep};
 use self::ways::Ways;
 pub(crate) use self::ways::{Contest, Hindrance, Way};

@@ -20,6 +20,8 @@ use inquest_roster::{NodeId, Time};
 
 use super::gaps::{Gap, GapReason};
 use super::prover::Prover;
+use crate::LogQuery;
+use crate::queries::Finding;
 
 #[derive(Clone, Default)]
 pub(super) struct CutOffs {
@@ -38,12 +40,16 @@ impl CutOffs {
         Self { spared: BTreeSet::new(), ..self.clone() }
     }
 
+    pub fn has_spared(&self, node: NodeId) -> bool {
+        self.spared.contains(&node)
+    }
+
     pub fn is_wary(&self) -> bool {
         self.is_wary
     }
 }
 
-impl Prover<'_> {
+impl<'w> Prover<'w> {
     /// Since when a node was silent, if the answer does without what it logged from then on.
     pub fn cut_off_since(&self, node: NodeId) -> Option<Time> {
         let since = self.seal.cut_off_since(node, self.question.scope.to)?;
@@ -54,6 +60,23 @@ impl Prover<'_> {
     pub fn noted_until(&self, node: NodeId) -> Time {
         let closed = self.seal.row(node).map_or(Time(0), |row| row.head.body.closed);
         self.cut_off_since(node).map_or(closed, |since| since.min(closed))
+    }
+
+    /// As [`Prover::query`], for what a why-not asks about the end of the window. At a node that counts as cut
+    /// off, that is the same gap after its return as before.
+    pub fn query_unless_cut_off(
+        &mut self,
+        node: NodeId,
+        query: LogQuery,
+        under: Option<usize>,
+    ) -> Option<&'w Finding> {
+        let scope = self.question.scope;
+        let is_back = self.seal.row(node).is_some_and(|row| row.head.body.closed >= scope.to);
+        if is_back && self.cut_off_since(node).is_some() && query.reads_to_the_end(&scope) {
+            self.unsealed(node, under);
+            return None;
+        }
+        self.query(node, query, under)
     }
 
     /// Whether a search of the whole fleet may go on without a node's unsealed end, which it then does.

@@ -10,7 +10,8 @@ use crate::bursts::ORIGIN;
 use crate::later_seals::{LATE, race, seal_the_late_node};
 use crate::stage::{Conduct, ROUTE, Stage, id};
 
-/// Large enough for a why-not to go by the fleet's notes.
+/// In the larger fleet a why-not goes by the notes, and in the smaller it follows every peer.
+const SIZES: [usize; 2] = [LATE + 1, LARGE];
 const LARGE: usize = 18;
 /// `r-5` is a neighbour of `r-1` and `r-3`, and no route passes it.
 const LINKS: [(usize, usize, u32); 5] =
@@ -32,65 +33,91 @@ impl Stage {
 
 #[test]
 fn a_withdrawal_long_after_a_death_is_explained_whole_and_lists_the_dead_node() {
-    let (mut stage, peers) = after_a_death(&LINKS);
-    stage.retract(0, ORIGIN);
-    stage.wait(7);
-    let questions = questions_at(&stage, 2);
-    assert!(questions.iter().any(|it| !stage.walk(it.clone()).1.answer.complete));
-    stage.cut_off(LATE);
-    let since = stage.head(LATE).body.closed.to_string();
-    for [first, second] in across_the_return(stage, &peers, &questions) {
-        assert!(first.is_clean(), "{first:#?}");
-        assert_eq!((&first.cut_off[..], &first.silent_since["r-5"]), (&["r-5".into()][..], &since));
-        assert_eq!(causes(&first), ["r-0"]);
-        assert_same(first, second);
+    for nodes in SIZES {
+        let (mut stage, peers) = after_a_death(nodes, &LINKS);
+        stage.retract(0, ORIGIN);
+        stage.wait(7);
+        let questions = questions_at(&stage, 2);
+        assert!(questions.iter().any(|it| !stage.walk(it.clone()).1.answer.complete));
+        stage.cut_off(LATE);
+        let since = stage.head(LATE).body.closed.to_string();
+        for [first, second] in across_the_return(stage, &peers, &questions) {
+            assert!(first.is_clean(), "{first:#?}");
+            assert_eq!(
+                (&first.cut_off[..], &first.silent_since["r-5"]),
+                (&["r-5".into()][..], &since)
+            );
+            assert_eq!(causes(&first), ["r-0"]);
+            assert_same(first, second);
+        }
     }
 }
 
 /// Its peers have given it up, so nothing that it does reaches them.
 #[test]
 fn what_a_node_did_while_it_was_cut_off_changes_no_complete_answer() {
-    let (mut stage, peers) = after_a_death(&LINKS);
-    stage.cut_off(LATE);
-    stage.put(LATE, ORIGIN);
-    stage.put(LATE, "originate(10.1.0.0/16)");
-    stage.retract(0, ORIGIN);
-    stage.wait(7);
-    let questions = questions_at(&stage, 2);
-    for [first, second] in across_the_return(stage, &peers, &questions) {
-        assert!(first.is_clean() && first.cut_off == ["r-5"], "{first:#?}");
-        assert_same(first, second);
+    for nodes in SIZES {
+        let (mut stage, peers) = after_a_death(nodes, &LINKS);
+        stage.cut_off(LATE);
+        stage.put(LATE, ORIGIN);
+        stage.put(LATE, "originate(10.1.0.0/16)");
+        stage.retract(0, ORIGIN);
+        stage.wait(7);
+        let questions = questions_at(&stage, 2);
+        for [first, second] in across_the_return(stage, &peers, &questions) {
+            assert!(first.is_clean() && first.cut_off == ["r-5"], "{first:#?}");
+            assert_same(first, second);
+        }
     }
 }
 
 #[test]
 fn a_why_not_that_finds_no_cause_needs_the_unsealed_end_and_reads_it_later() {
-    let (mut stage, peers) = after_a_death(&LINKS);
-    stage.cut_off(LATE);
-    let since = stage.head(LATE).body.closed;
-    stage.put(LATE, "originate(20.0.0.0/8)");
-    stage.wait(1);
-    let subject = Subject::WhyNot { node: id(2), pattern: stage.pattern("route(20.0.0.0/8)") };
-    let question = stage.question(subject);
-    let [first, second] = across_the_return(stage, &peers, &[question]).remove(0);
-    let gaps = first.missing.iter().map(|it| (&*it.node, it.reason.clone(), it.retry)).unique();
-    let reason = format!("it has sealed its log only up to {since}, and has been silent since");
-    assert_eq!(gaps.collect_vec(), [("r-5", reason, true)]);
-    assert_eq!((first.outcome, &first.cut_off[..]), (Some(Outcome::Unknown), &[][..]));
-    assert!(second.is_clean() && second.cut_off.is_empty(), "{second:#?}");
-    assert_eq!(second.outcome, Some(Outcome::SentNotReceived));
+    for nodes in SIZES {
+        let (mut stage, peers) = after_a_death(nodes, &LINKS);
+        stage.cut_off(LATE);
+        let since = stage.head(LATE).body.closed;
+        stage.put(LATE, "originate(20.0.0.0/8)");
+        stage.wait(1);
+        let subject = Subject::WhyNot { node: id(2), pattern: stage.pattern("route(20.0.0.0/8)") };
+        let question = stage.question(subject);
+        let [first, second] = across_the_return(stage, &peers, &[question]).remove(0);
+        let gaps = first.missing.iter().map(|it| (&*it.node, it.reason.clone(), it.retry)).unique();
+        let reason = format!("it has sealed its log only up to {since}, and has been silent since");
+        assert_eq!(gaps.collect_vec(), [("r-5", reason, true)]);
+        assert_eq!((first.outcome, &first.cut_off[..]), (Some(Outcome::Unknown), &[][..]));
+        assert!(second.is_clean() && second.cut_off.is_empty(), "{second:#?}");
+        assert_eq!(second.outcome, Some(Outcome::SentNotReceived));
+    }
 }
 
 #[test]
 fn a_route_that_went_with_the_dead_node_has_a_gap_there() {
-    let (mut stage, peers) = after_a_death(&[(0, LATE, 1), (LATE, 1, 1), (1, 2, 1)]);
-    stage.cut_off(LATE);
-    let mut questions = questions_at(&stage, 2);
-    questions[0].scope.from = stage.head(LATE).body.closed;
-    for [first, second] in across_the_return(stage, &peers, &questions) {
+    for nodes in SIZES {
+        let (mut stage, peers) = after_a_death(nodes, &[(0, LATE, 1), (LATE, 1, 1), (1, 2, 1)]);
+        stage.cut_off(LATE);
+        let mut questions = questions_at(&stage, 2);
+        questions[0].scope.from = stage.head(LATE).body.closed;
+        for [first, second] in across_the_return(stage, &peers, &questions) {
+            assert_eq!(first.missing.iter().map(|it| &it.node).dedup().collect_vec(), ["r-5"]);
+            assert!(first.cut_off.is_empty() && second.is_clean(), "{second:#?}");
+            assert_fills_in(&first, &second, "");
+        }
+    }
+}
+
+/// The route is filtered on its way to `r-2`, and would come by the dead node too.
+#[test]
+fn a_dead_node_whose_return_would_be_a_cure_is_a_gap() {
+    for nodes in SIZES {
+        let (mut stage, peers) = after_a_death(nodes, &LINKS);
+        stage.cut_off(LATE);
+        stage.put(1, "deny(r-2, 10.0.0.0/8)");
+        stage.wait(7);
+        let question = questions_at(&stage, 2).remove(1);
+        let [first, second] = across_the_return(stage, &peers, &[question]).remove(0);
         assert_eq!(first.missing.iter().map(|it| &it.node).dedup().collect_vec(), ["r-5"]);
-        assert!(first.cut_off.is_empty() && second.is_clean(), "{second:#?}");
-        assert_fills_in(&first, &second, "");
+        assert!(second.is_clean() && causes(&second).contains(&"r-3"), "{second:#?}");
     }
 }
 
@@ -115,7 +142,7 @@ fn a_liar_that_plays_dead_is_a_gap_where_it_is_heard_and_verifies_nothing() {
 
 /// `r-1` learns the route while it still has a session with the dead node, and may have ignored its last offer.
 #[test]
-fn a_step_beside_a_death_is_checked_against_the_signed_batches() {
+fn a_step_in_a_session_with_a_cut_off_node_has_a_gap() {
     for (talks_on_s, ignores_offer) in [(0, false), (0, true), (8, false)] {
         let mut stage = Stage::of(LARGE, STANDARD, &[(0, 1, 9), (1, LATE, 1)]);
         stage.put(LATE, "originate(20.0.0.0/8)");
@@ -134,7 +161,7 @@ fn a_step_beside_a_death_is_checked_against_the_signed_batches() {
         let subject = Subject::Event { node: id(1), position: stage.held(1, ROUTE) };
         let question = stage.question(subject);
         let [first, second] = across_the_return(stage, &[], &[question]).remove(0);
-        assert_eq!(first.complete, talks_on_s == 0, "{first:#?}");
+        assert!(!first.complete && first.cut_off.is_empty() && second.complete, "{first:#?}");
         assert_eq!(first.digest, second.digest);
         assert_eq!([&first, &second].map(Answer::names_a_liar), [ignores_offer; 2]);
     }
@@ -142,19 +169,19 @@ fn a_step_beside_a_death_is_checked_against_the_signed_batches() {
 
 #[test]
 fn no_race_beside_a_dead_node_changes_a_complete_answer() {
-    assert!(compare_races(0..40, true) > 100);
+    assert!(compare_races(0..20, true) > 100);
 }
 
 #[test]
 fn no_race_beside_a_node_that_plays_dead_changes_a_complete_answer() {
-    assert!(compare_races((0..40).chain([413, 428, 585, 1293, 1405, 1797]), false) > 40);
+    assert!(compare_races((0..20).chain([413, 428, 585, 1293, 1405, 1797]), false) > 40);
 }
 
 /// Gives the number of first answers that were complete.
 fn compare_races(seeds: impl IntoIterator<Item = u64>, is_paused: bool) -> usize {
     let mut compared = 0;
-    for seed in seeds {
-        let (mut stage, from, peers) = race(seed, LARGE, is_paused);
+    for (seed, nodes) in seeds.into_iter().cartesian_product(SIZES) {
+        let (mut stage, from, peers) = race(seed, nodes, is_paused);
         let questions = (0..LATE).flat_map(|node| questions_at(&stage, node));
         let questions = questions.update(|it| it.scope.from = from).collect_vec();
         stage.cut_off(LATE);
@@ -166,7 +193,7 @@ fn compare_races(seeds: impl IntoIterator<Item = u64>, is_paused: bool) -> usize
         for ((first, second), never_cut) in
             first.into_iter().zip(second).zip(ask(&stage, &questions))
         {
-            let case = format!("seed {seed}, {:?}", first.question);
+            let case = format!("seed {seed}, {nodes} nodes, {:?}", first.question);
             assert!(second.complete, "{case}: {:?}", second.missing);
             assert_fills_in(&first, &second, &case);
             if second.cut_off.is_empty() {
@@ -182,8 +209,8 @@ fn compare_races(seeds: impl IntoIterator<Item = u64>, is_paused: bool) -> usize
 }
 
 /// Also gives the peers that have given the dead node up.
-fn after_a_death(links: &[(usize, usize, u32)]) -> (Stage, Vec<usize>) {
-    let mut stage = Stage::of(LARGE, STANDARD, links);
+fn after_a_death(nodes: usize, links: &[(usize, usize, u32)]) -> (Stage, Vec<usize>) {
+    let mut stage = Stage::of(nodes, STANDARD, links);
     stage.put(0, ORIGIN);
     stage.wait(7);
     stage.nodes[LATE].conduct = Conduct::Paused(stage.now.plus_ms(600_000));

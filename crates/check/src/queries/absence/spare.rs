@@ -19,9 +19,12 @@ pub(crate) const SMALL_FLEET: usize = 16;
 
 /// Whether the absence of some keys could lead through all of a large fleet.
 pub(crate) fn floods(program: &Program, roster: &Roster, keys: &Pattern) -> bool {
-    roster.active().nth(SMALL_FLEET).is_some()
-        && program.is_recursive(keys.table())
-        && program.is_noted(keys.table())
+    roster.active().nth(SMALL_FLEET).is_some() && spreads(program, keys)
+}
+
+/// Whether they can come from any distance, and the fleet's notes have what they rest on.
+pub(crate) fn spreads(program: &Program, keys: &Pattern) -> bool {
+    program.is_recursive(keys.table()) && program.is_noted(keys.table())
 }
 
 pub(super) fn floods_at(view: &View, scope: &Scope, keys: &Pattern) -> Read<bool> {

@@ -31,13 +31,15 @@ impl<'w> Graph<'w> {
     ) -> Option<String> {
         // A vertex whatever the sender turns out to say, so that asking again only adds.
         let node = self.vertices[at].id.node();
-        let reset =
-            belief.reset.and_then(|(peer, went)| Some((peer, self.reset_under(at, node, went)?)));
+        let is_idle = |it: &&(NodeId, _)| belief.standing.is_empty() && self.does_without(it.0, at);
+        let (idle, senders): (Vec<_>, Vec<_>) = belief.senders.iter().partition(is_idle);
+        let reset = belief.reset.filter(|(peer, _)| idle.iter().all(|it| it.0 != *peer));
+        let reset = reset.and_then(|(peer, went)| Some((peer, self.reset_under(at, node, went)?)));
         let reset_of = |peer| reset.filter(|it| it.0 == peer).map(|(_, reset)| reset);
         if pattern.peer().is_none() && !belief.senders.is_empty() {
             self.why_not.open_to.insert(node);
         }
-        for (peer, sent) in &belief.senders {
+        for (peer, sent) in senders {
             let unsent = self.absent_cause(at, *peer, sent);
             let sends = self.absence(*peer, sent, Some(at));
             if !belief.standing.is_empty() || belief.excluded.is_some() {
@@ -60,6 +62,9 @@ impl<'w> Graph<'w> {
                 (None, None) => way.cost.add(Toll::Unknown),
             }
             self.why_not.ways.push(way);
+        }
+        if let [(peer, _)] = idle[..] {
+            return Some(format!("{} was cut off", self.cluster.roster().name(*peer)));
         }
         let peer = belief.excluded.filter(|_| belief.standing.is_empty())?;
         let leaf = match reset_of(peer) {

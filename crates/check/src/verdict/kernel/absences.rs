@@ -50,8 +50,11 @@ impl<'w> Prover<'w> {
         }
         absence.deciding.iter().for_each(|belief| self.replay_window(at, belief, stood));
         for (peer, sent) in &absence.senders {
-            let sends = self.absence_with(*peer, sent, stood, Some(at));
-            if sends.is_some_and(|sends| sends.was_held || sends.is_unacknowledged) {
+            // The log of a sender that is cut off cannot stand in for the replay.
+            let is_in_doubt = |sends: &Absence| sends.was_held || sends.is_unacknowledged;
+            if self.cut_off_since(*peer).is_some()
+                || self.absence_with(*peer, sent, stood, Some(at)).is_some_and(is_in_doubt)
+            {
                 self.replay_window(at, &keys.with_peer(*peer), stood);
             }
         }
@@ -164,7 +167,7 @@ impl<'w> Prover<'w> {
         stood: Option<Time>,
         under: Option<usize>,
     ) -> Option<&'w Absence> {
-        match self.query(node, LogQuery::absence(keys, stood), under)? {
+        match self.query_unless_cut_off(node, LogQuery::absence(keys, stood), under)? {
             Finding::Absence(absence) => Some(absence),
             _ => None,
         }
@@ -200,7 +203,7 @@ impl<'w> Prover<'w> {
         query: WhyNotQuery,
         under: Option<usize>,
     ) -> Option<&'w WhyNotFinding> {
-        match self.query(node, query.into(), under)? {
+        match self.query_unless_cut_off(node, query.into(), under)? {
             Finding::WhyNot(found) => Some(found),
             _ => None,
         }

@@ -7,9 +7,9 @@ use crate::bursts::ORIGIN;
 use crate::stage::{Conduct, PREFIX, ROUTE, Stage};
 
 #[test]
-#[should_panic(expected = "the answer is partial")]
-fn known_issue_a_dead_node_that_was_cut_off_is_no_gap() {
+fn a_dead_node_that_was_cut_off_is_no_gap() {
     let mut stage = line();
+    stage.cut_off(4);
     stage.nodes[4].is_dead = true;
     stage.nodes[4].conduct = Conduct::Paused(stage.now.plus_ms(60_000));
     stage.reset(3, 4);
@@ -21,7 +21,7 @@ fn known_issue_a_dead_node_that_was_cut_off_is_no_gap() {
     assert!(answer.complete, "the answer is partial");
 }
 
-/// Until it is back, a node that is only cut off looks like the dead one above.
+/// Until the seal says that it is cut off, a node that is out of reach is a gap.
 #[test]
 fn the_gap_at_a_node_that_was_cut_off_can_hide_a_cause() {
     let mut stage = line();

@@ -129,11 +129,13 @@ impl<'g, 'w> Runner<'g, 'w> {
         }
     }
 
-    /// Whether a sender is read. An excluded one sends nothing, unless it is taken to be back.
+    /// Whether a sender is read. An excluded one sends nothing, unless it is taken to be back. Nor does
+    /// one that is cut off, and that the search has done without.
     fn is_within(&self, sender: NodeId) -> bool {
         let fleet = self.graph.why_not.outset.filter(|_| self.keeps_resets).map(|it| &it.fleet);
         self.departed.contains_key(&sender)
             || fleet.is_none_or(|it| it.binary_search(&sender).is_ok())
+                && !self.graph.cut_offs.has_spared(sender)
     }
 
     /// The rules that a node is under.
