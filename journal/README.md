@@ -8,6 +8,7 @@ A patch beside an entry has the code that it discusses.
 - [2,400 nodes at a low rate](the-fleet-at-a-low-rate.md)
 - [A benchmark that does not fence its incidents in](incident-benchmark.md)
 - [A budget for spare witnesses](spare-budget.md)
+- [A dead node is a gap only where the answer needs it](cut-offs.md)
 - [A disk says that it was restored, and `recover` stops guessing](marked-disks.md)
 - [A gateway that needs no trust](gateway.md)
 - [A judge for causes under random rules](judge-of-random-rules.md)
