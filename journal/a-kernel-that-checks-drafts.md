@@ -32,7 +32,10 @@ Mutating drafts found what the old checks had left to the search:
 
 **Size.** `kernel/` and `prover/` have 2,540 lines, and `rule/` 2,800. With the comparisons of links, cells and losses, the `impl Prover` files have 5,900. The lookups in `queries/` are trusted too.
 
+The prover no longer imports the search. By the items that they import, the files now form circles of 43 (the search), 40 (lookups and replay), 11 and 11.
+
 **Wrong guess.** After 887 stories and 240 cases with no refused link, the rules for links seemed whole. A sweep then found that a trial's edge from an address to a cause of one of its prefixes was refused, one seed in 70. A new kind of link needs a sweep.
+After the fix, 7,500 questions under fresh random rules had none refused.
 
 ## Older answers
 
@@ -41,7 +44,7 @@ The file's graph becomes a draft (`verdict/claims.rs`). The counts are for 212 a
 | option | true ones refused, of 152 | wrong ones that pass, of 60 |
 |---|---|---|
 | Each lookup has its own excuse (before) | 12 | 0 |
-| The draft alone | about 6 | about 37 |
+| The draft alone, not run but counted from the reasons of the next row | 6 or 7 | about 37 |
 | The draft, and today's search too where it lacks no page (chosen) | 7 | 23 |
 | The same, with any lasting gap of a search that lacks pages | no fewer, and one true answer of 0.5.0 more | 23 |
 | Exit 3 wherever a cause rests on a trial | most why-nots in a large fleet | not measured |
@@ -49,15 +52,15 @@ The file's graph becomes a draft (`verdict/claims.rs`). The counts are for 212 a
 The 23 have true vertices, and name a bystander or omit a cause. They exit 0 with a `CHECKS` line, and the cluster can refute them. That is the price of deleting the branches.
 A saver can always withhold a page that only the search reads, so the second search guards against an old release's mistakes, and not against a forger.
 
-Of 0.5.0, all 151 answers from a cluster of 20 with two liars pass, and all five from 2,400 nodes. Of 2,599 from its own tests, today's search finds other causes for about 20, most of them its known issues.
-Up to 15 more, all on observed tables, lack the page of an observation: a search meets one in a span or as a snapshot's copy, and `claims.rs` can only guess which.
+Of 0.5.0, all 151 answers from a cluster of 20 with two liars pass, and all five from 2,400 nodes. Of 2,599 from its own tests, today's search finds other causes, links or gaps for 19, among them its known issues.
+Two more lack the page of an observation: a search meets one in a span or as a snapshot's copy, and `claims.rs` can only guess which.
 
 A draft is read with three differences, each `claims.is_some()` in one line: two lookups that only a search uses are skipped, and a trace may begin without the pages that place the lookback.
 Turning off cells, or the solving of sums, proved no further file.
 
 ## Recorded answers
 
-Whole answers would be 5 MB, and any two changes would conflict in them. So a record has one line for each: a summary, and a hash of all but `stats`. The answers stay in the temporary folder, and a failure names the two files to compare.
+Whole answers would take megabytes, and any two changes would conflict in them. So a record has one line for each: a summary, and a hash of all but `stats`. The answers stay in the temporary folder, and a failure names the two files to compare.
 
 ## What is left, and can be done mechanically
 
