@@ -11,6 +11,7 @@ A patch beside an entry has the code that it discusses.
 - [A dead node is a gap only where the answer needs it](cut-offs.md)
 - [A disk says that it was restored, and `recover` stops guessing](marked-disks.md)
 - [A gateway that needs no trust](gateway.md)
+- [An answer is checked once](check-once.md)
 - [A judge for causes under random rules](judge-of-random-rules.md)
 - [Less work in each verdict](less-work-in-each-verdict.md)
 - [The last finds of the judge of random rules](last-finds-of-the-judge.md)

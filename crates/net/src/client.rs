@@ -188,11 +188,11 @@ impl Client {
         pinged.map(|at| at.elapsed()).unwrap_or_default()
     }
 
-    /// The nodes that it has ever tried to reach.
+    /// The nodes that it has ever tried to connect to. Through a gateway there are none, since that watches them all.
     pub fn called(&self) -> Vec<NodeId> {
         match &self.way {
             Way::Direct(pool) => pool.lines.read().keys().copied().collect(),
-            Way::Relayed(tunnel) => tunnel.called(),
+            Way::Relayed(_) => Vec::new(),
         }
     }
 

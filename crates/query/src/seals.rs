@@ -194,8 +194,12 @@ impl Seals {
         mut sources: Vec<NodeId>,
         after: Option<u64>,
     ) -> bool {
-        let request = Request::Seal { after };
-        let call = async |node| (node, client.call(node, &request).await);
+        // While seals are late, each notary would otherwise send the one that the first has sent.
+        let known = || self.known.lock().seal.as_ref().map(Certified::height);
+        let call = async |node| {
+            let request = Request::Seal { after: after.and_then(|_| known()) };
+            (node, client.call(node, &request).await)
+        };
         let (mut race, mut most) = (Race::new(), sources.len() * 2 / 3 + 1);
         // As of a full sample: the few that a second try reaches may all lie.
         let sample = self.cluster().rosters().duties().notaries().len().min(MAX_ASKED);

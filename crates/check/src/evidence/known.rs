@@ -42,7 +42,7 @@ impl KnownLie {
     }
 
     /// The same, from the cluster's [`Memo`](crate::Memo) if it has passed before.
-    pub(crate) fn check_once(evidence: Evidence, cluster: &Cluster) -> Option<Arc<Self>> {
+    pub fn check_once(evidence: Evidence, cluster: &Cluster) -> Option<Arc<Self>> {
         let bytes = encode(&(cluster.rosters().fingerprint(), &evidence));
         let (name, memo) = (Hash::of("known lie", &bytes), cluster.memo());
         memo.get(name)

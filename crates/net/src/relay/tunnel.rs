@@ -53,8 +53,8 @@ struct State {
     last_number: u32,
     /// An echo has no node.
     waiting: HashMap<u32, (Option<NodeId>, oneshot::Sender<Option<Bytes>>)>,
-    /// The nodes that were called, and when each was pinged if nothing has come from it since.
-    pinged: HashMap<NodeId, Option<Instant>>,
+    /// When each node was pinged, if nothing has come from it since.
+    pinged: HashMap<NodeId, Instant>,
     /// The gateway's advice, and since when it has found each node silent.
     avoided: HashMap<NodeId, Option<Instant>>,
 }
@@ -125,7 +125,7 @@ impl Tunnel {
 
     pub(crate) fn ping(&self, node: NodeId) {
         let shared = &self.0.shared;
-        shared.state.lock().pinged.entry(node).or_default().get_or_insert_with(|| {
+        shared.state.lock().pinged.entry(node).or_insert_with(|| {
             shared.tell(&Up::Ping(node));
             Instant::now()
         });
@@ -133,11 +133,7 @@ impl Tunnel {
 
     pub(crate) fn silent_since(&self, node: NodeId) -> Option<Instant> {
         let State { pinged, avoided, .. } = &*self.0.shared.state.lock();
-        [pinged, avoided].into_iter().filter_map(|since| *since.get(&node)?).min()
-    }
-
-    pub(crate) fn called(&self) -> Vec<NodeId> {
-        self.0.shared.state.lock().pinged.keys().copied().collect()
+        pinged.get(&node).into_iter().chain(avoided.get(&node).into_iter().flatten()).min().copied()
     }
 
     pub(crate) fn avoids(&self, node: NodeId) -> bool {
@@ -156,7 +152,6 @@ impl Shared {
         let number = state.next_number();
         if !self.closed.initialized() {
             state.waiting.insert(number, (node, sender));
-            node.inspect(|&node| _ = state.pinged.entry(node).or_default());
         }
         (Waiting { shared: self, number, lane }, reply)
     }
@@ -201,9 +196,8 @@ impl State {
     }
 
     fn note_heard(&mut self, node: NodeId) {
-        for silent in [&mut self.pinged, &mut self.avoided] {
-            silent.entry(node).and_modify(|since| *since = None);
-        }
+        self.pinged.remove(&node);
+        self.avoided.entry(node).and_modify(|since| *since = None);
     }
 }
 
