@@ -11,4 +11,7 @@ pub trait Outlet: Send + Sync {
 
     /// The tasks on a log that are newly finished, and their pages. Some of those may have come before.
     fn put(&self, log: NodeId, pages: Vec<Hashed>, tasks: Vec<Task>);
+
+    /// The walk has turned out large. It goes on for long, and puts nothing more.
+    fn end(&self) {}
 }

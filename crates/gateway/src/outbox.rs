@@ -68,6 +68,8 @@ struct State {
     blank: Option<Proof>,
     queue: VecDeque<Read>,
     queued_bytes: usize,
+    /// Whether the walk puts nothing more, so that no part waits to fill.
+    has_ended: bool,
     collected: Collected,
 }
 
@@ -152,7 +154,7 @@ impl Outlet for Outbox {
             if state.phase == Phase::Open && state.collected.parts == 0 {
                 state.blank = Some(blank);
             }
-            (state.queue, state.queued_bytes) = Default::default();
+            (state.queue, state.queued_bytes, state.has_ended) = Default::default();
             state.has_part()
         });
     }
@@ -167,6 +169,10 @@ impl Outlet for Outbox {
             state.has_part()
         });
     }
+
+    fn end(&self) {
+        self.state.send_modify(|state| state.has_ended = true);
+    }
 }
 
 impl State {
@@ -175,7 +181,8 @@ impl State {
         let is_new = |Proof { seal, .. }: &Proof| {
             seal.header.summary.is_none() && !self.collected.seals.contains(&seal.header.hash())
         };
-        self.queued_bytes >= PART_BYTES[0] || self.blank.as_ref().is_some_and(is_new)
+        let is_rest = self.has_ended && (self.blank.is_some() || !self.queue.is_empty());
+        is_rest || self.queued_bytes >= PART_BYTES[0] || self.blank.as_ref().is_some_and(is_new)
     }
 
     fn take_part(&mut self) -> (Option<Proof>, Vec<Read>) {
