@@ -45,11 +45,15 @@ Leaving all such beliefs out lost a cause (story 1815), and so did leaving out t
 The first version linked the lost belief straight to the question. The simulator's judge refused that link, and showed that a message which was merely in flight at the
 window's start could add a cause. The trail is now followed aside, and only a cause inside the period is added.
 
-## The last three stories
+## The last stories
 
 | seeds | cause | mended by |
 |---|---|---|
 | 1021, 1249 | A `why-not` ended at the liar's false absence. No trail leads there, so the search for leads had no start. | The sends that ended its peers' offers are starts. To take them all made one answer on 200 nodes grow from under 300 vertices to 405, with the hunts of a withdrawal that had been undone. So each is followed aside first, and dropped if it passes the liar or its cause no longer stands. |
-| 1452 | The asked node's belief was pinned at once, so no trial's value passed the liar. Only the path that the log had was read. | The links under what the model would have sent are read too. To read only the nodes on that path did nothing: a message counts as untaken only if its own sender's side of its own link has been read. |
+| 1452 | The asked node's belief was pinned at once, so no trial's value passed the liar. Only the path that the log had was read. | If the notes alone end with another value, the links under it are read before the pins hide them. To read only the nodes on that path did nothing: a message counts as untaken only if its sender's side of its own link has been read. |
+| 2165 | The same, where the pinned belief was the liar's own message. Our first fix looked only behind pins that a value rested on, and missed it. | The row above, which replaced that fix. |
+| 2131 | The search for leads stopped before it began. In the model the liar's ignored origin won, so the change that really ended the route seemed needless. | Trials do not end that search if their last value rests on a belief that the model has from the start and the logs do not. |
+
+The 1,800 stories from 2000 and 3000 then showed eight mistakes, of which these fixes mended five. One asks for more than is promised, and two are [open](open-bugs.md).
 
 We had thought the judge too strict in 1452. It was right: a node on the trail believed something else because of the lie.

@@ -12,6 +12,8 @@
 | `sim` 47000000762 | `effects` of a link's new cost omits a send that cites it, and shows a renewal that does. The old cost, given in the same tick, would have led to that send too, so the judge is probably too strict. |
 | `sim` 47000001085 | It took over 120 s on a busy host. Not rerun. |
 | `sim` 20000002579 | It takes 300 s of CPU. |
+| `ignored_inputs::sweep` 2777, 3368 | `why` names the liar, and a change that the value also needed is no lead. In 3368 it set off a false step among the new value's conditions, and leads are sought only behind triggers. In 2777 it ended a backup, which the trials probably pin beside the liar's ignored origin. |
+| `ignored_inputs::sweep` 2734 | A clean `why` omits the cut of a backup that had passed the liar. No node in the answer held that offer, so this is the stated cost of notes as a node's own word. The judge is stricter. |
 | An outside check of the promises, 5600411, at `d4342740` on a saturated host | No write was lost of 87,597. Two complete `why`s behind a liar had the same digest, lead and exit code, but the later one had 30 more vertices. [A bug with that symptom](a-late-seal-steered-the-leads.md) is mended. The run's answers were not kept, so it is not certain to be the same. |
 | The same, act `old-notaries` | It restores without marks or `--backup`, so all earlier answers turn partial, as designed. Two saved answers then disagreed with `check`, probably for the same reason. The act has not run with `inquest restore`. |
 | `history` 7310033, 7310063, 7320003 | `effects` of an origin ran out of time. Probably [mended](effects-ran-out-in-its-trials.md) with 7310088, and never reproduced. In the first, three links also lasted 18 s. |

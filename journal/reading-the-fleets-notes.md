@@ -44,6 +44,8 @@ Now `why-not` reads the asked node's offers that have ended since the tuple last
 | Follow every ended offer | After a withdrawal, each is a dead path through the fleet. |
 | Compare the notes of the nodes on those paths | About 30 logs a question, and a liar can ignore the input instead. |
 
+A test as a user found one more: a `why-not` showed a liar's filter that its notes lacked, could not confirm it in a trial, and did not name the liar. Now each input that a `why-not` shows is looked up in the notes.
+
 Trials rest on every node's notes, but to list 120 liars with their evidence in each answer would tell nobody anything. `known_liars` has those that noted an input for the asked key, or passed a value on in a trial.
 A liar that is off every path because of a false cost is not listed.
 

@@ -7,7 +7,7 @@ use inquest_rules::{Pattern, Pin, Tuple};
 use itertools::Itertools;
 
 use super::Trial;
-use crate::verdict::differences::past::{Past, Unfit};
+use crate::verdict::differences::past::{Past, Unfit, Upholder};
 use crate::verdict::differences::search::Place;
 use crate::verdict::differences::trials::Edit;
 use crate::verdict::notes::{Costs, MAX_REGIONS, disagree, region};
@@ -37,6 +37,12 @@ impl Trial<'_> {
                 .flat_map(|(node, keys)| model.select(**node, keys).map(|it| (**node, it.clone())));
             held.collect()
         })
+    }
+
+    /// What the last value rests on, unless that is the value which the asked node had. Call it before any trial.
+    pub fn behind_another_value(&mut self) -> Result<Vec<Upholder>, Unfit> {
+        let is_other = self.without(&self.trials.none())? != self.change.after;
+        Ok(if is_other { self.upholders.clone() } else { Vec::new() })
     }
 
     /// Those of some beliefs with which the key would have another value, had they lasted. Each comes with

@@ -7,6 +7,8 @@
 //! |----------------------------------------------------|---------------------------------------------------|
 //! | is the same at the end                             | Trials take it as the log has it.                 |
 //! | has ended, and would have won                      | No trial can show why, so its trail is followed.  |
+//!
+//! Where the notes alone end with another value, the links that this rests on are read too. A liar is on one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +17,7 @@ use inquest_rules::{Pattern, Tuple};
 use itertools::Itertools;
 
 use super::Undoing;
-use crate::verdict::differences::past::{Past, Unfit};
+use crate::verdict::differences::past::{Past, Unfit, Upholder};
 use crate::verdict::differences::round::Round;
 use crate::verdict::differences::search::Place;
 use crate::verdict::differences::trials::End;
@@ -39,6 +41,10 @@ pub(super) struct Unmodelled {
     pub ends: Vec<Place>,
     /// Whether one of them came from a source that the trials do not know to be lost.
     pub is_news: bool,
+    /// What the notes alone rest another last value on, if pins now hide that.
+    pub overruled: Vec<Upholder>,
+    /// Whether that rests on a belief which the model has from the start, and the logs do not.
+    pub has_phantom: bool,
 }
 
 impl<'w> Undoing<'w> {
@@ -83,6 +89,11 @@ impl<'w> Undoing<'w> {
         let modelled =
             round.step(("first", nodes.clone()), move |it, _| it.first_beliefs(&nodes))?;
         let modelled = BTreeSet::from_iter(modelled);
+        let mut overruled = round.step("another", |it, _| it.behind_another_value())?;
+        let has_phantom = overruled.iter().any(|Upholder { receiver, belief, .. }| {
+            let logged = beliefs.get(&(*receiver, belief.key_only())).and_then(|it| it[0].as_ref());
+            logged != Some(belief) && modelled.contains(&(*receiver, belief.clone()))
+        });
         let (mut is_pinned, mut ended) = (false, Vec::new());
         for ((node, key), [first, last]) in beliefs {
             if first.clone().is_none_or(|it| modelled.contains(&(node, it))) {
@@ -96,8 +107,10 @@ impl<'w> Undoing<'w> {
         if is_pinned || !graph.wanted.is_empty() {
             round = self.round(graph, past, End::Last)?;
         }
+        overruled.retain(|it| is_pinned && !past.is_unknown(it.belief.peer()));
+        let unmodelled = Unmodelled { overruled, has_phantom, ..Unmodelled::default() };
         if ended.is_empty() {
-            return Ok((round, Unmodelled::default()));
+            return Ok((round, unmodelled));
         }
         let paths = ended.iter().map(|(node, it)| (*node, it.clone(), graph.nodes_in(it)));
         let paths = paths.collect_vec();
@@ -106,7 +119,7 @@ impl<'w> Undoing<'w> {
         let ends = winners
             .iter()
             .filter_map(|(node, it, _)| Some((*node, past.end_of(graph, *node, it)?)));
-        Ok((round, Unmodelled { ends: ends.collect(), is_news: !is_foreseen }))
+        Ok((round, Unmodelled { ends: ends.collect(), is_news: !is_foreseen, ..unmodelled }))
     }
 
     /// Holds a sender's log against its rules, where that lacks the send which the trials expect.
