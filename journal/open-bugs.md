@@ -9,6 +9,7 @@
 | seeds | what breaks |
 |---|---|
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
+| `lab bench cost --nodes 200 --rate 10 --window-s 30 --seed 3`, kept with `--incidents` and asked again with `--qps 10 --seconds 12` | A complete `why` about a cost rise ends at the liar `r-5`, and lacks the cause as a lead, although correct logs reach it. Untraced. |
 | `sim` 47000000762 | `effects` of a link's new cost omits a send that cites it, and shows a renewal that does. The old cost, given in the same tick, would have led to that send too, so the judge is probably too strict. |
 | `sim` 47000001085 | It took over 120 s on a busy host. Not rerun. |
 | `sim` 20000002579 | It takes 300 s of CPU. |
