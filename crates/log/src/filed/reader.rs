@@ -18,6 +18,9 @@ use crate::sequence::{Sequence, UNFILED};
 use crate::tree::{Leaf, Tree};
 use crate::{Entry, Log, Page, Pages, Placed, Read, Record, Touched, Unread};
 
+/// A correct node's largest block takes less than this. A liar's leaves can be full of strays.
+const MAX_KEPT_BYTES: usize = 192 << 20;
+
 pub(crate) const MISPLACED: Unread = Unread::Malformed("a record is not where its sequence has it");
 pub(crate) const STRAY: Unread = Unread::Malformed("a run has a record that its sequence does not");
 pub(crate) const MISFILED: Unread = Unread::Malformed("a record does not decode under its key");
@@ -162,24 +165,33 @@ pub(crate) struct InOrder<'a> {
     pub block: Arc<Located>,
     /// How many records it has read.
     pub taken: u64,
+    source: &'a dyn Pages,
     pages: Touched<&'a dyn Pages>,
     leaves: HashMap<u32, Arc<Page>>,
+    leaf_bytes: usize,
 }
 
 impl<'a> InOrder<'a> {
-    pub fn new(block: Arc<Located>, pages: &'a dyn Pages) -> Self {
-        Self { block, taken: 0, pages: Touched::new(pages), leaves: HashMap::default() }
+    pub fn new(block: Arc<Located>, source: &'a dyn Pages) -> Self {
+        let (pages, leaves) = (Touched::new(source), HashMap::default());
+        Self { block, taken: 0, source, pages, leaves, leaf_bytes: 0 }
     }
 
     pub fn record(&mut self, sequence: &Sequence, position: Position) -> Read<Record> {
         self.taken += 1;
         sequence.record(position, |number| match self.leaves.get(&number) {
             Some(page) => Ok(page.clone()),
-            None => {
-                let page = self.block.numbered_leaf(number, &self.pages)?;
-                Ok(self.leaves.entry(number).or_insert(page).clone())
-            }
+            None => self.fetch(number),
         })
+    }
+
+    fn fetch(&mut self, number: u32) -> Read<Arc<Page>> {
+        if self.leaf_bytes + self.pages.packed_bytes() > MAX_KEPT_BYTES {
+            *self = Self { taken: self.taken, ..Self::new(self.block.clone(), self.source) };
+        }
+        let page = self.block.numbered_leaf(number, &self.pages)?;
+        self.leaf_bytes += page.weight();
+        Ok(self.leaves.entry(number).or_insert(page).clone())
     }
 }
 
