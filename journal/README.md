@@ -95,6 +95,7 @@ A patch beside an entry has the code that it discusses.
 - [Owners and witnesses stop guessing what a restore lost](keepers-stop-guessing.md)
 - [Proving a key's version at a position](log-index.md)
 - [Reading less of each log](directories.md)
+- [Records filed by key](filed-blocks.md)
 - [Recovering from full disks and partitions](full-disks.md)
 - [Saved files that outlive their roster and their program](saved-files.md)
 - [Sealing early for an urgent write](sealing-early.md)
