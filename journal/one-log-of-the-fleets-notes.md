@@ -49,10 +49,12 @@ No signature covers a report's notes, so nobody could tell a leader that dropped
 In format 5 a head is valid only with its notes, or with a `Holding` for the same head, which the node signs when it has none to show. That needs no new message, and no signature in the usual case.
 A row that has been overdue for twice the grace needs neither, so a mistake here delays a head by 7 s at most.
 
-## A wrong guess
+## Wrong guesses
 
-A lag first ended as soon as the node's debt allowed. Flooding liars then began and ended one at every seal, and each question read those entries: 44 to 117 KB for a quiet prefix, against 5.
-Now a lag that begins within a minute of the last lasts a minute. That alone brought it to 10 to 14 KB.
+- Each roster version was made to bring a checkpoint, in every format. Compacted blocks are rebuilt with their notes, so those of 0.5.0 no longer gave their signed heads. The tests of `cold` showed it before any release. It is now only so in format 5.
+- Whoever follows a seal was thought to have its volume. But a notary can vote, and then jump to that seal's ledger, which lacks the closed changes. A lying leader could have made all do so. A notary that jumps now makes the volume from the changes that it voted for.
+- A lag first ended as soon as the node's debt allowed. Flooding liars then began and ended one at every seal, and each question read those entries: 44 to 117 KB for a quiet prefix, against 5.
+  Now a lag that begins within a minute of the last lasts a minute. That alone brought it to 10 to 14 KB.
 
 ## What is left
 

@@ -24,9 +24,10 @@ use crate::{Input, Machine, Message, NEVER, Now, Output};
 const UPKEEP_MS: u64 = 20_000;
 const FILES_PER_TICK: usize = 64;
 const REPLY_MS: u64 = 2_000;
-/// After so many sources have failed, each further try waits longer.
+/// After so many tries, and one for each other notary, each further one waits longer. One notary may be
+/// the only correct one that has it.
 const QUICK_TRIES: u32 = 8;
-const MAX_PAUSE_MS: u64 = 600_000;
+const MAX_PAUSE_MS: u64 = 60_000;
 /// A source that delivers stays for about so many volumes, so a slow liar cannot set the pace.
 const VOLUMES_PER_SOURCE: u32 = 16;
 const SERVED_BYTES_PER_MS: u64 = 16 << 10;
@@ -152,18 +153,19 @@ impl Volumes {
         let Some((&volume, lacking)) = self.lacking.iter_mut().rfind(|it| it.1.due <= now) else {
             return;
         };
+        let quick = QUICK_TRIES + sources[0].len() as u32;
         lacking.tries = lacking.tries.saturating_add(1);
-        if lacking.tries == QUICK_TRIES * 3 / 2 && is_notary {
+        if lacking.tries == quick + 4 && is_notary {
             let time = volume.time.timestamp();
             tracing::warn!(
                 "this notary lacks the fleet's notes from around {time}, and still seeks them"
             );
         }
-        let pause_ms = (1_u64 << lacking.tries.saturating_sub(QUICK_TRIES).min(20)) * REPLY_MS / 2;
+        let pause_ms = (1_u64 << lacking.tries.saturating_sub(quick).min(20)) * REPLY_MS / 2;
         lacking.due =
-            now.plus_ms(if lacking.tries < QUICK_TRIES { 0 } else { pause_ms.min(MAX_PAUSE_MS) });
+            now.plus_ms(if lacking.tries < quick { 0 } else { pause_ms.min(MAX_PAUSE_MS) });
         // Former notaries are asked only for what the present ones seem to lack.
-        let sources = &sources[usize::from(lacking.tries > QUICK_TRIES / 2)];
+        let sources = &sources[usize::from(lacking.tries > quick / 2)];
         let source = self.source.take().or_else(|| sources.choose(&mut self.rng).copied());
         if let Some(to) = source.filter(|_| is_notary && self.shelf.has_ample_room()) {
             self.asked = Some((to, volume, now.plus_ms(REPLY_MS)));

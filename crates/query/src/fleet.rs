@@ -12,6 +12,7 @@ use inquest_check::seal::{Excerpt, Header, LossKind, Row};
 use inquest_check::{Certified, Cluster, Evidence, FaultKind, KnownLie, LostSpan, lost_spans};
 use inquest_net::{Request, Response};
 use inquest_roster::{COPIES, NodeId, Standing, Time};
+use inquest_seal::Halt;
 use inquest_seal::{Rollback, Sealing};
 use itertools::Itertools;
 use rand::seq::IndexedRandom;
@@ -381,7 +382,17 @@ fn needs_recovery(
     let all = || sealing.iter().map(|(node, it)| (roster.name(*node), it));
     let halted =
         all().filter(|_| !is_sealing).filter_map(|(name, it)| Some((name, it.halt.as_ref()?)));
+    // One that has only fallen behind gets its table from a correct notary that has gone on.
+    let is_only_behind = |halt: &Halt| {
+        let &Halt::AwaitsTable { height, time } = halt else { return false };
+        let is_later = |it: &Arc<Excerpt>| it.header.height > height && it.header.time > time;
+        let has_gone_on = |(node, it): &&(NodeId, Sealing)| {
+            rosters.duties().is_notary(*node) && it.halt.is_none() && it.seen.iter().any(is_later)
+        };
+        sealing.iter().filter(has_gone_on).count() > rosters.duties().max_liars()
+    };
     let most = halted
+        .filter(|(_, halt)| !is_only_behind(halt))
         .into_group_map_by(|(_, halt)| discriminant(*halt))
         .into_values()
         .max_by_key(Vec::len);

@@ -1,5 +1,6 @@
 //! The log of the fleet's notes is served whole, and says the same, whatever befalls the notaries.
 
+use inquest_check::seal::Phase;
 use inquest_log::notes::Note;
 use inquest_log::notes::fleet::{Found, Lookup, Topic, VolumeRef};
 use inquest_log::{Key, Read};
@@ -59,6 +60,21 @@ fn a_loss_of_power_everywhere_takes_no_volume_even_as_it_is_made() {
     trial.recover();
     let serving = notaries.iter().filter(|&&it| trial.read(it, period).as_ref() == Ok(&found));
     assert!(serving.count() > trial.world.cluster.rosters().duties().max_liars());
+}
+
+#[test]
+fn a_notary_that_voted_for_a_volume_has_it_although_it_is_shown_only_ledgers() {
+    let mut trial = Trial::new(6);
+    let leader = trial.world.history.latest_seal().unwrap().seal().header.leader;
+    let victim = trial.notaries().into_iter().find(|&it| it != leader).unwrap();
+    trial.world.meddler = Box::new(move |_, to, message| match message {
+        Message::Volume(_) => None,
+        Message::Seal(inquest_seal::Message::Quorum(Phase::Precommit, _)) if to == victim => None,
+        other => Some(other),
+    });
+    trial.flip_origins(110, &[]);
+    let volumes = trial.shelf(leader).volumes();
+    assert!(!volumes.is_empty() && trial.has_sound(victim, &volumes));
 }
 
 #[test]
