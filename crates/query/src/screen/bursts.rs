@@ -166,6 +166,7 @@ impl<'a> Screen<'a> {
     pub(super) fn leads(&mut self) {
         let leads = self.answer.leads.iter().flatten().filter_map(|id| self.vertex(id));
         let leads = leads.unique_by(|lead| (lead.kind, &lead.node, &lead.tuple));
+        let leads = leads.sorted_by_key(|lead| lead.time < self.answer.question.from);
         let line = |lead: &'a Vertex| {
             let time = self.clock(&lead.time, "%T%.3f");
             let starts = self.answer.vertices.iter().filter(|vertex| vertex.behind.is_some());

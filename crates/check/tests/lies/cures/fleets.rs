@@ -206,6 +206,7 @@ fn the_prefix_that_had_the_asked_value_is_explained_behind_a_longer_one() {
         let answer = stage.why_not(199, &format!("route(10.7.7.1, r-99, {cost})"));
         let cause = format!("r-{node}@{position}");
         assert!(answer.is_clean() && answer.root_causes.contains(&cause), "{answer:?}");
+        assert!(answer.vertices.iter().any(|it| it.id == cause && it.tested == Some(true)));
     }
 }
 

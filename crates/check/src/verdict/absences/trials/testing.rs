@@ -214,6 +214,7 @@ impl Tester<'_, '_> {
             Ok(())
         })?;
         self.for_each_left(Self::try_in_place_of_another)?;
+        self.try_the_rest_together()?;
         self.try_supports()?;
         let most_work = self.most_for_guessing();
         self.for_each_left(|tester, at| match tester.work() > most_work {
@@ -243,6 +244,18 @@ impl Tester<'_, '_> {
             }
         }
         Ok(())
+    }
+
+    /// The causes of another prefix of an address may need each other, and be spoilt by the edits that have passed.
+    fn try_the_rest_together(&mut self) -> Result<(), Stop> {
+        let left = self.causes.iter().filter(|it| !it.has_passed);
+        let left = left.filter(|it| !matches!(it.reason, Reason::Unreachable | Reason::Condition));
+        let left = left.filter_map(|it| it.first_remedy.clone()).unique().collect_vec();
+        let is_address = self.graph().question.subject.about().1.is_some_and(Pattern::address);
+        match is_address && (2..=SHORT_CURE).contains(&left.len()) {
+            true => self.try_with_what_is_due(&left, &left),
+            false => Ok(()),
+        }
     }
 
     /// Any one of many filters may be lifted beside the withdrawal that they all share.
