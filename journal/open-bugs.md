@@ -53,6 +53,8 @@
 - More answers: `effects` of a withdrawal listed a loss from 59 ms before it. No fix was confirmed. On 40 starved nodes, two `effects` exited 1 after 110 s.
 - Routers: `why-not` about a next hop can add, as untested, a BIRD that does not send a route back to where it came from, and that router's edits (4 of 163 questions about random incidents on real daemons).
   A filter that is added to the tap's session shows only after 5 s without `show_config`. A session that BIRD's `disabled` shuts is still a guess.
+- Gateways: relaying took about 70 ms a question on 2,400 overloaded nodes, and was [not profiled](check-once.md). No test pins the bytes of the queries, so nothing reminds one to raise `QUERIES`.
+  A command's `SIGABRT` at exit was never reproduced, so its fix is unconfirmed.
 - Tests: `overload::a_runaway_rule…` timed out once on half a core. `test_a_node_cut_off_keeps_logging_and_confirms_later` failed 2 of 908 runs, once probably by the loop that ran it. `deploy/absences.rs` and `clocks.rs` have fixed waits.
 - Judges: [the review](runs/review-of-changed-judges-0.5.0.md) lists those that are still weaker than in 0.3.0.
 
