@@ -23,6 +23,10 @@
 | `sim` 20000002028, 20000000222, 12000002272, 12000001894, 20000000248, 31000001695; `history` 5120013; sequences 413, 2442, 47427 | They pass now, and were never traced. |
 | `lab bench incident --nodes 1000 --rate 30 --window-s 20 --qps 3 --seconds 30`, 661207, on 0.5.0 | 17 of 90 answers were judged wrong in one run of three, and not kept. The benchmark dated a planted write by its last try, so a window could begin after it. That is mended, and is the likely cause. |
 | `lab bench incident` on 300 nodes, 831461, at `a59c6cc9` | On a saturated host, four `why`s found no change where the benchmark expected a route. The route may never have come. Untraced. |
+| `why` about an address, by hand | Where it falls back twice within a window, the headline has the first fallback, while the causes are those of the value at the end. |
+| `why-not` about a message from a paused node, by hand | Its cure has a `reconnect` whose reset is no cause, and an advert that could only loop is an untested one. |
+| `why`, read and not staged | A reset that kept a new offer away is omitted if the link was down both ways for over 5 s, and nothing of that key had stood on it. |
+| `why-not`, read and not staged | Over 16 nodes, under rules with no loop, it says `never_originated` of an input that only new links would bring. No notes tell of such inputs. |
 | Observed tables, read and not staged | A key that lags by several changes is `UNSEEN` if it goes and comes back, and `effects` then omits it. An edit that only time links is untested even if it is the only one. |
 
 ## Read or seen once, and not attempted

@@ -28,6 +28,7 @@ Each was shrunk and traced. Each kind now has an ordinary test, most in `counter
 | 80300002459 | A reset counted as mended only if that came before the burst's last change. | Unless trials need it, it has the same 5 s as an input. |
 | 81000002307 | A belief that had no value at either end was pinned, so nothing could cross its link. | It follows its sender if the link is up. |
 | 81000003309, 91000000635 | A route or a send passed as an effect only by citing a shared one, or a removal that it overwrote. | If another change set it off, it gets a trial. |
+| 93000000121 | A value that a later change brought back passed as the end of a passing one. | It does so only if it would have come back without that change. |
 | 79000002334 | The prefix that an address fell back on got no trials unless it had changed. | It gets those of the longer prefixes. |
 | Observed, 8101083 | `effects` looked past a rule's reach only for what a `not` had held up. | Any single key may be a gate. |
 | Observed, 8101886 | A block that came during the window was never named for keeping a tuple away. | It is, if the rule would hold without it. |
@@ -47,7 +48,15 @@ Each now follows `docs/causes.md`, and accepts an answer only on something that 
 | 92000000974 | A vertex, in place of a root cause, for a change a tick after the burst | The vertex, and all that was needed by then as causes. |
 | Observed, 8101886 | An untested change that had lifted a ban | That it is marked, and did set that off. |
 
-The judge of observed tables now also looks for bystanders among what a partial answer calls tested.
+The judge of observed tables now also looks for bystanders among what a partial answer calls tested. **That found three more kinds at once,** in 9 of 3,558 answers:
+a block that the blind feed had missed the end of, an undone change beside a gap, and a need that rested on a stale row. Each is now untested.
+
+For `why-not`, a tick or a renewal that a later one has replaced no longer stands in as a cause (94000000424). The judge had put it there itself, and then refused it.
+
+## Cost
+
+`lab bench cost` on 48 nodes gave the same requests, bytes, round trips and digests for all 60 questions, with and without the fixes, and 49.6 against 49.9 ms of CPU.
+That build served no notes to the benchmark, so the trials on notes were not compared.
 
 ## Rejected
 

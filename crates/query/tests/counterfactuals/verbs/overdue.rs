@@ -12,14 +12,19 @@ use crate::syntax::{Row, Value};
 impl Hearing<'_> {
     /// Checks each such cause, and puts the routine changes that it stands for in its place.
     pub(super) fn with_ticks(mut self) -> Result<Self, Mistake> {
-        let past = self.past;
+        let (past, verb) = (self.past, self.question.verb);
+        // The causes of an absence must stand, so a later tick speaks for an earlier one.
+        let counts =
+            |at: usize| verb != Verb::WhyNot || past.last_of(&past.changes[at].key) == Some(at);
         for cause in self.causes.extract_if(.., |it| it.vertex.ran_out.is_some()).collect_vec() {
             let ran_out = cause.vertex.ran_out.as_deref().and_then(|it| past.last_by(time(it)));
             let round = past.round(ran_out.expect("a tick is a change"));
             let is_tick = |it: usize| self.has_risen_twice(it) && self.would_matter(&cause, it + 1);
             require(round.clone().any(is_tick), "names a renewal that was not due", cause.show())?;
             let span = past.episode(round.start).start.min(self.window.start)..past.end();
-            for at in span.clone().filter(|&it| self.has_risen_twice(it)).collect_vec() {
+            for at in
+                span.clone().filter(|&it| self.has_risen_twice(it) && counts(it)).collect_vec()
+            {
                 let vertex = self.answer.vertices.iter().find(|it| it.id == past.changes[at].id);
                 let is_new =
                     !self.named().contains(&at) && (at < round.end || self.question.has_window);
@@ -31,9 +36,8 @@ impl Hearing<'_> {
             }
             // It may be a cause in its own right too, as when it began the spell that ran out.
             let is_own = |it: usize| {
-                let stands = past.last_of(&past.changes[it].key) == Some(it);
                 !self.named().contains(&it)
-                    && (stands || self.question.verb != Verb::WhyNot)
+                    && counts(it)
                     && past.bears_on(it, &span, &self.question.pattern)
             };
             if cause.change.is_some_and(|it| span.contains(&it) && is_own(it)) {
