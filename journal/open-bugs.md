@@ -23,6 +23,10 @@
 | `sim` 20000002028, 20000000222, 12000002272, 12000001894, 20000000248, 31000001695; `history` 5120013; sequences 413, 2442, 47427 | They pass now, and were never traced. |
 | `lab bench incident --nodes 1000 --rate 30 --window-s 20 --qps 3 --seconds 30`, 661207, on 0.5.0 | 17 of 90 answers were judged wrong in one run of three, and not kept. The benchmark dated a planted write by its last try, so a window could begin after it. That is mended, and is the likely cause. |
 | `lab bench incident` on 300 nodes, 831461, at `a59c6cc9` | On a saturated host, four `why`s found no change where the benchmark expected a route. The route may never have come. Untraced. |
+| `rr` 93000000121 | `effects` calls a route tested that a later change would have brought back anyway. Two more trials, with that change left out, did not mend it. |
+| `rr` 95000000296 | The outcome of a `why-not` does not fit its first cause. Untraced. |
+| `observed::sweep` 9200375, 778354; 778706; 9200040; 777649; 778806, 777021 | `why --from` calls a bystander tested (in the first, a limit lifted during a freeze); it omits a cause; `why-not` omits a source value that alone keeps the tuple away; it names a bystander; `effects` is wrong. The first and 9200040 are complete answers. Untraced. |
+| `observed::sweep` 9200046, 778534 | `why --gone` calls a bystander tested. In the first, a partial answer beside a blind feed, it is an older record of a ground. `doubt_obstacles` only covers the edges from absences. With the row above, 33 of 57,024 answers. |
 | `why` about an address, by hand | Where it falls back twice within a window, the headline has the first fallback, while the causes are those of the value at the end. |
 | `why-not` about a message from a paused node, by hand | Its cure has a `reconnect` whose reset is no cause, and an advert that could only loop is an untested one. |
 | `why`, read and not staged | A reset that kept a new offer away is omitted if the link was down both ways for over 5 s, and nothing of that key had stood on it. |
@@ -67,5 +71,5 @@
 | sweep | run since 0.5.0, on changing builds |
 |---|---|
 | 20,000 simulator seeds | 240, at `45ee0cb4`, of which none broke |
-| 100,000 random questions with no unmarked wrong cause | About 111,000 `why` and `effects`, with 30 finds; 13,500 `why-not`s, with 4; 12,000 of all verbs beside deadlines, with 5; 54,826 on observed tables, with 7. Those that are left are above. |
+| 100,000 random questions with no unmarked wrong cause | About 111,000 `why` and `effects`, with 30 finds; 13,500 `why-not`s, with 4; 12,000 of all verbs beside deadlines, with 5; 54,826 on observed tables, with 7. For 0.6.0, about 71,000 more of all verbs, with 13 finds, and none with `INQUEST_IDLE`. Those that are left are above. |
 | 50 history runs in a row, and 10 on 24 nodes | Only those of CI |

@@ -28,7 +28,7 @@ Each was shrunk and traced. Each kind now has an ordinary test, most in `counter
 | 80300002459 | A reset counted as mended only if that came before the burst's last change. | Unless trials need it, it has the same 5 s as an input. |
 | 81000002307 | A belief that had no value at either end was pinned, so nothing could cross its link. | It follows its sender if the link is up. |
 | 81000003309, 91000000635 | A route or a send passed as an effect only by citing a shared one, or a removal that it overwrote. | If another change set it off, it gets a trial. |
-| 93000000121 | A value that a later change brought back passed as the end of a passing one. | It does so only if it would have come back without that change. |
+| `lab bench cost --nodes 100 --rate 30`, seed 1 | The value had stood only because a liar dropped a better offer. So the filter that ended it failed its trial, and was left out. | Where no undoing brings a value back, the change that ended it is named, and goes to the test as any other. Here it passes in a cure of three edits. |
 | 79000002334 | The prefix that an address fell back on got no trials unless it had changed. | It gets those of the longer prefixes. |
 | Observed, 8101083 | `effects` looked past a rule's reach only for what a `not` had held up. | Any single key may be a gate. |
 | Observed, 8101886 | A block that came during the window was never named for keeping a tuple away. | It is, if the rule would hold without it. |

@@ -147,18 +147,20 @@ impl<'w> Trials<'_, 'w> {
 
     /// The tuple has stood, and no undoing of what came since brings it back. So it rested on something
     /// that the rules do not give, such as a liar's offer, and trials acquit nothing. The causes are then the
-    /// changes that the winner rests on, and that came just before it won. None if there is no such change.
+    /// changes that came just before it went: those that the winner rests on, or else those that took away what
+    /// it rested on itself. None if there is no such change.
     fn blame_what_ended_it(&mut self) -> Option<()> {
         let (stood, ended) = (self.unexplained_since()?, self.runner.graph.ended()?);
         let lately = Some(ended.minus_ms(QUIET_MS).max(stood.plus_ms(1)))..=Some(ended);
-        let did_it = |it: &Suspect| {
-            it.leaf.as_ref().is_some_and(is_of_selection) && lately.contains(&it.time())
+        let side = |it: &Suspect| {
+            it.leaf.as_ref().filter(|_| lately.contains(&it.time())).map(is_of_selection)
         };
-        self.suspects.iter().find(|it| did_it(it))?;
+        let was_overtaken = self.suspects.iter().filter_map(side).max()?;
+        let did_it = |it: &Suspect| side(it) == Some(was_overtaken);
         for suspect in &mut self.suspects {
             if did_it(suspect) {
                 (suspect.part, suspect.has_tipped) = (Part::InPair, true);
-            } else if !suspect.is_off_the_sides() {
+            } else if was_overtaken && !suspect.is_off_the_sides() {
                 suspect.part = Part::NoneFound;
             }
         }
