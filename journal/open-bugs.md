@@ -15,9 +15,9 @@
 | `sim` 20000002579 | It takes 300 s of CPU. |
 | `ignored_inputs::sweep` 2777, 3368 | `why` names the liar, and a change that the value also needed is no lead. In 3368 it set off a false step among the new value's conditions, and leads are sought only behind triggers. In 2777 it ended a backup, which the trials probably pin beside the liar's ignored origin. |
 | `ignored_inputs::sweep` 2734 | A clean `why` omits the cut of a backup that had passed the liar. No node in the answer held that offer, so this is the stated cost of notes as a node's own word. The judge is stricter. |
-| An outside check of the promises, 5600411, at `d4342740` on a saturated host | No write was lost of 87,597. Two complete `why`s behind a liar had the same digest, lead and exit code, but the later one had 30 more vertices. [A bug with that symptom](a-late-seal-steered-the-leads.md) is mended. The run's answers were not kept, so it is not certain to be the same. |
+| An outside check of the promises, 5600411, at `d4342740` on a saturated host | No write was lost of 87,597. Two complete `why`s behind a liar had the same digest, lead and exit code, but the later one had 30 more vertices. [A bug with that symptom](bugs/a-late-seal-steered-the-leads.md) is mended. The run's answers were not kept, so it is not certain to be the same. |
 | The same, act `old-notaries` | It restores without marks or `--backup`, so all earlier answers turn partial, as designed. Two saved answers then disagreed with `check`, probably for the same reason. The act has not run with `inquest restore`. |
-| `history` 7310033, 7310063, 7320003 | `effects` of an origin ran out of time. Probably [mended](effects-ran-out-in-its-trials.md) with 7310088, and never reproduced. In the first, three links also lasted 18 s. |
+| `history` 7310033, 7310063, 7320003 | `effects` of an origin ran out of time. Probably [mended](bugs/effects-ran-out-in-its-trials.md) with 7310088, and never reproduced. In the first, three links also lasted 18 s. |
 | `history` 7310064, 7310082, 7320002, 7320003 | A seventh copy, for up to 48 s. Untraced. |
 | `history` 5120004, 7310028 | A gateway's false gap after a total loss. Probably mended, and not rerun. |
 | `sim` 20000002028, 20000000222, 12000002272, 12000001894, 20000000248, 31000001695; `history` 5120013; sequences 413, 2442, 47427 | They pass now, and were never traced. |
@@ -39,8 +39,8 @@
   `why` at a liar does not show as a lead the loss of its backup route, if that came over a second before its false step.
 - Routers: a path that lost the selection upstream has the outcome `filtered`.
   Edits of route maps are always marked. [The runs](runs/new-incidents-on-real-daemons.md#what-is-left) have the rest.
-- Defaults: a gateway without a token answers a relay of its own user that adds no header, if that listens on a Unix socket or forks for each connection ([why](who-may-read.md)).
-  Hosts that an earlier release listed without racks keep their witnesses ([why](assumed-racks.md)). A step of the clock after a boot still empties the tap's spool, which leaves a gap.
+- Defaults: a gateway without a token answers a relay of its own user that adds no header, if that listens on a Unix socket or forks for each connection ([why](decisions/who-may-read.md)).
+  Hosts that an earlier release listed without racks keep their witnesses ([why](decisions/assumed-racks.md)). A step of the clock after a boot still empties the tap's spool, which leaves a gap.
   The units in `deploy/` pass `systemd-analyze verify`, and have not run under systemd.
 - Data: after two unmarked restores, one history can get no `BRANCH`. `roster add` before `recover` exits 1, and lists the node.
   `accept-loss` still orders the blocks of two branches by date, if no page that is left links either to the sealed head. An emptied notary reports a false margin.
@@ -61,7 +61,7 @@
 - More answers: `effects` of a withdrawal listed a loss from 59 ms before it. No fix was confirmed. On 40 starved nodes, two `effects` exited 1 after 110 s.
 - Routers: `why-not` about a next hop can add, as untested, a BIRD that does not send a route back to where it came from, and that router's edits (4 of 163 questions about random incidents on real daemons).
   A filter that is added to the tap's session shows only after 5 s without `show_config`. A session that BIRD's `disabled` shuts is still a guess.
-- Gateways: relaying took about 70 ms a question on 2,400 overloaded nodes, and was [not profiled](check-once.md). No test pins the bytes of the queries, so nothing reminds one to raise `QUERIES`.
+- Gateways: relaying took about 70 ms a question on 2,400 overloaded nodes, and was [not profiled](decisions/check-once.md). No test pins the bytes of the queries, so nothing reminds one to raise `QUERIES`.
   A command's `SIGABRT` at exit was never reproduced, so its fix is unconfirmed.
 - Tests: `overload::a_runaway_rule…` timed out once on half a core. `test_a_node_cut_off_keeps_logging_and_confirms_later` failed 2 of 908 runs, once probably by the loop that ran it. `deploy/absences.rs` and `clocks.rs` have fixed waits.
 - Judges: [the review](runs/review-of-changed-judges-0.5.0.md) lists those that are still weaker than in 0.3.0.

@@ -12,7 +12,7 @@ of a 32-core AMD EPYC machine that other work kept at a load of 110 to 260. The 
 ## The one that failed
 
 One node floods a relay with 72,000 offers of 3.6 KB, and the relay's own offers must stand at the next node. That node reset the link.
-The reason was `Silent`, and not the limit on state that was [the bug](../pressure-on-the-wrong-peer.md). It came a second after the relay had packed a block of 168 MB.
+The reason was `Silent`, and not the limit on state that was [the bug](../bugs/pressure-on-the-wrong-peer.md). It came a second after the relay had packed a block of 168 MB.
 
 | further runs, to find the cause | failed |
 |---|---|

@@ -133,7 +133,7 @@ One node with 16 peers recorded 1.13 million events a second, which meets the ta
 | miss | bottleneck |
 |---|---|
 | CPU | No single part. A node's own log takes 45%, replays 32% and the network 18%. With no replay at all, an event would still cost about 6.8 µs. |
-| Disk | Every copy stores derivations and an index, in pages small enough to serve as proofs. [Inputs alone](../stored-derivations.md) would take 5.5 bytes, but a second to read a record. |
+| Disk | Every copy stores derivations and an index, in pages small enough to serve as proofs. [Inputs alone](../decisions/stored-derivations.md) would take 5.5 bytes, but a second to read a record. |
 | Network | The copies of the log are over three quarters of what a node sends. |
 | Memory | Of 287 MB, its own state is 15, replays 68 and the page cache 25. The rest is not accounted for. |
 | Message delay, confirmed write | Not traced. A message waits for a tick of up to 50 ms. The median write takes 20 ms. |
@@ -169,7 +169,7 @@ overdue after 60 s, with at most 6 copies of a log.
 | The same four counts | every `incident` run above on 300 and 2,400 nodes; it does not test for lost writes | `e0f049b` | None | 0 | met |
 | The same, under each of six placements of liars | `lab bench lies`, 100 nodes, 30 kinds of lie, debug build | about `11068c1` | None in 1,200 answers | 0 | met |
 | Clients' records judged against each promise | `tools/history`, 80 nodes on 16 machines, 3 minutes of faults, debug build | `23beb73` | None of 3,073 writes was lost, and no correct node was accused in 5,230 answers. 41 of 42 checks passed: three gaps lacked their `lost_data` fault. | 0 | **missed** |
-| Simulated runs that break a promise | `lab simulate`, 20,009 new seeds, 1.4 million answers | `23beb73` | [22 runs](../lawful-run.md#the-second-sweep). In 12, something false was shown unmarked. None accused a correct node, lost a write or changed a digest. | 0 | **missed** |
+| Simulated runs that break a promise | `lab simulate`, 20,009 new seeds, 1.4 million answers | `23beb73` | [22 runs](../decisions/lawful-run.md#the-second-sweep). In 12, something false was shown unmarked. None accused a correct node, lost a write or changed a digest. | 0 | **missed** |
 | The same for single lies | `lab simulate --edits 1` | `10ccdfc` | None of 971 cases | 0 | met |
 | The same for pairs of lies | `lab simulate --edits 2 --reach 6` | about `11068c1` | 48 of 10,233 cases | 0 | **missed** |
 

@@ -1,7 +1,7 @@
 # What the fixes of 0.4.0 cost
 
 Release builds of `64719e0` and of 0.4.0 after the merge of recovery took turns on 32 cores (AMD EPYC), on a RAM disk. The search for a whole cure was
-not yet [bounded](../standing-obstacles.md). No answer was wrong. The changes were not timed one by one, and the benchmark prints no share of partial answers.
+not yet [bounded](../decisions/standing-obstacles.md). No answer was wrong. The changes were not timed one by one, and the benchmark prints no share of partial answers.
 
 ```sh
 inquest lab bench incident --nodes 64 --rate 200 --liars 5 --qps 2 --seconds 20 --window-s 10 --seed 1

@@ -4,7 +4,7 @@ Each target ran for ten minutes on one busy core, from the samples that `fuzz/ru
 
 | commit | target | inputs | result |
 |---|---|---|---|
-| `1a80b37` | `request` | about 5 million | [A stack overflow](../address-that-was-none.md), which a second run repeated |
+| `1a80b37` | `request` | about 5 million | [A stack overflow](../bugs/address-that-was-none.md), which a second run repeated |
 | | `message` | 10,781,746 | Nothing |
 | | `page` | 8,680,978 | Nothing |
 | | `evidence` | 8,014,949 | Nothing |

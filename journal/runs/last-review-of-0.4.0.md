@@ -6,7 +6,7 @@ An independent reading of the changes since de7ebfcc, which is also the baseline
 
 | where | what | outcome |
 |---|---|---|
-| `roster upgrade` | A node learns a block's format as it closes the block. With [narrow trees](../thin-proofs.md), its first block under format 3 had leaves at two depths once it passed about 2,300 records. Witnesses would have proven each busy, correct node `malformed`. | Fixed, with a test. Earlier tests changed the format only in small blocks. |
+| `roster upgrade` | A node learns a block's format as it closes the block. With [narrow trees](../decisions/thin-proofs.md), its first block under format 3 had leaves at two depths once it passed about 2,300 records. Witnesses would have proven each busy, correct node `malformed`. | Fixed, with a test. Earlier tests changed the format only in small blocks. |
 | `why`, a burst that is cut | Flaps before the window counted toward the 256 changes that are checked. After 320 of them, a false offer among the window's 21 changes went unnamed. | Fixed, with a test. |
 
 ## Answers, before and after
@@ -21,7 +21,7 @@ The later build was 2b96103c. We asked 1,200 questions about recorded incidents 
 | Lose one or two resets as root causes, and keep their other cause | 93 |
 | Name one liar in place of two | 9 |
 
-The last two rows are the stated price of [folding later bursts into a hunt](../bursts-that-never-end.md).
+The last two rows are the stated price of [folding later bursts into a hunt](../decisions/bursts-that-never-end.md).
 
 Three runs used real processes:
 

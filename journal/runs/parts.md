@@ -52,7 +52,7 @@ and a twin that clients can reach. No liar in these runs withheld its log.
 `10bac98`, 20 nodes on a shared 32-core VM, seeds 61 to 63, five minutes of all faults each: 3,745 confirmed writes and none
 lost, 5,332 answers, and every check passed.
 
-[The journal](../history-checker.md) lists all that was found.
+[The journal](../decisions/history-checker.md) lists all that was found.
 
 ## Lies on real processes
 
@@ -229,7 +229,7 @@ Lookups of one job or prefix in other tables mostly read the same pages.
 An idle block is about 560 bytes after 30 days.
 
 A snapshot is written whole, at about 0.5 µs a live key: 0.5 s for a million keys and 4 s for 8 million. A node does that
-[on a thread of its own](../link-protocol.md#overload). Its links stay up, but no later block is confirmed or sealed meanwhile.
+[on a thread of its own](../decisions/link-protocol.md#overload). Its links stay up, but no later block is confirmed or sealed meanwhile.
 
 ## The store
 

@@ -86,7 +86,7 @@ the node still ran. Pausing before the kill makes it right and as strict. Runs f
 | 1560ce8 | 480464 | 48, of most kinds, on 12 nodes; load over 900 | 297 | 1,526 | Starved. **Broken:** seven copies, nine gaps with `retry`, and routes through a dead node that lasted 18 s. |
 | 1560ce8 | 480492, 480482 | 10: the compound faults; 11: an upgrade, with no rotation | 73, 326 | 348, 985 | Held. |
 
-[The checker's own entry](../history-checker-excuses.md) has its wrong checks. Two more showed in the run with expiry. It gave logs 21 minutes to expire, and two nodes took
+[The checker's own entry](history-checker-excuses.md) has its wrong checks. Two more showed in the run with expiry. It gave logs 21 minutes to expire, and two nodes took
 about 10 s more, which the manual allows. It also wanted exit 6 within 10 s of the retention's end, though a gateway's seal may be 60 s old.
 
 ## What starved cores cost
@@ -96,7 +96,7 @@ all 561 at nodes that were read back and not retired were there at the end. Two 
 
 - A question that ran out of *time* had a permanent gap, which called its part too large. An answer of 33 vertices was complete, then had that gap, and then was complete again.
   Pausing an asker for a minute shows it at 2006142, and no longer at 9db1f3b.
-- A node outlived SIGKILL, with its port and its locks, until its `auditor` thread was scheduled, and that ran only on an idle core ([since fixed](../killed-node-lingered.md)). It took 8.7 s beside 16 busy loops, and a
+- A node outlived SIGKILL, with its port and its locks, until its `auditor` thread was scheduled, and that ran only on an idle core ([since fixed](../bugs/killed-node-lingered.md)). It took 8.7 s beside 16 busy loops, and a
   starved restart took 138 s. A guess that this thread also stalls a living node, by holding a lock, did not show beside three busy loops a core.
 
 ## Three cases at 457d403

@@ -79,7 +79,7 @@ events in the node's log. Commit `bf08718`, as a test build on three shared core
 | `route` | 2,357,766 | 0.52 s |
 | `_` | 661,003 | 0.53 s |
 
-Nodes count at the same time, so a fleet's answer waits for its busiest machine. [The journal](../changes.md) has a run on 300 nodes.
+Nodes count at the same time, so a fleet's answer waits for its busiest machine. [The journal](../decisions/changes.md) has a run on 300 nodes.
 
 ## Awkward shapes
 
@@ -102,8 +102,8 @@ vertex over 30 vertices. That is an **estimated** 30,500 s for the whole chain.
 
 | miss | bottleneck |
 |---|---|
-| Gateway p50 and throughput | A question reads about 50 logs, with a signature to check for each, and its [profile is flat](../everyday-tail.md). The client then repeats the walk on the proof. |
+| Gateway p50 and throughput | A question reads about 50 logs, with a signature to check for each, and its [profile is flat](../decisions/everyday-tail.md). The client then repeats the walk on the proof. |
 | 50 `wide` at once | CPU. Every check runs at the node and again at the asker, and here both share one machine with the load. Giving small questions priority did not hold their p99. |
 | Storm | The walk follows the chase for over 100 round trips, and a vertex costs four times the bytes of one in a shuffle. |
-| Offline check | [Reading the file and growing the graph](../offline-check.md) run on one thread. |
+| Offline check | [Reading the file and growing the graph](../decisions/offline-check.md) run on one thread. |
 | A machine that dies | Not diagnosed. In the slow run the fleet also recorded 74% more than was asked. |

@@ -28,15 +28,15 @@ What it costs a node to record, with its work as a witness and a notary. [Benchm
 | horizon p99, s | 5 | 2.3, 2.1, 2.1 | 2.7, 2.6, 2.4 | met |
 
 Since that commit, two witnesses replay a log where three did, and a drawn node replays it once more. In fleets of 28 that ran side by
-side, CPU went from 12.3 to 12.1 µs an event, and a node sent 1.40 MB/s in place of 1.14. See [the journal](../drawn-replays.md).
+side, CPU went from 12.3 to 12.1 µs an event, and a node sent 1.40 MB/s in place of 1.14. See [the journal](../decisions/drawn-replays.md).
 
 A liar that floods its peers with fetches, which they answer up to [a limit](../../docs/limits.md#storage-and-witnesses), raised the
 mean sent to 2.8 MB/s in another run.
 
 | miss | bottleneck |
 |---|---|
-| CPU | No one part. In a profile of 14 nodes at `e6ae123`, three replays take 32% of a node's time, its own log 45%, and the network 18%. Across those, four engines have 26%, the kernel 18% and signatures 9%. A node handles about 150 batches a second whatever they hold, and each needs a signature, four checks and a waking. See [the journal](../recording-cost.md). |
-| disk | Every copy stores derivations and an index, in pages small enough to serve as proofs. [Inputs alone](../stored-derivations.md) would take 5.5 bytes, and a second to read a record. |
+| CPU | No one part. In a profile of 14 nodes at `e6ae123`, three replays take 32% of a node's time, its own log 45%, and the network 18%. Across those, four engines have 26%, the kernel 18% and signatures 9%. A node handles about 150 batches a second whatever they hold, and each needs a signature, four checks and a waking. See [the journal](../decisions/recording-cost.md). |
+| disk | Every copy stores derivations and an index, in pages small enough to serve as proofs. [Inputs alone](../decisions/stored-derivations.md) would take 5.5 bytes, and a second to read a record. |
 | network | Three copies of the log are about three quarters of what a node sends. |
 | confirmed write | Not traced. A run makes 100 writes, so its p99 is nearly its worst. The median is 19 to 21 ms. |
 
@@ -93,7 +93,7 @@ in question. No run named a fault.
 | `overload 60000` | 58,000 | 4.3 µs an event | 153 MB, 213 MB at the peak | 12 nodes on 3 cores, for 50 s. No row was overdue at its end. |
 
 - `coordinator 2400` did not finish in 170 s: 2,401 processes were too many for 32 cores.
-  [Link pacing](../link-protocol.md) holds any node to about 4,000 batches a second.
+  [Link pacing](../decisions/link-protocol.md) holds any node to about 4,000 batches a second.
 - A flap holds up the node's own ticks for seconds, because a step is never split.
 - Under overload the replays fall behind, so a lie takes longer than 10 s to be proven. They were 70 blocks behind 17 s after the
   load fell back, and had caught up by 51 s. `inquest_unreplayed_blocks` shows this.

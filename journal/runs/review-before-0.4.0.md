@@ -4,7 +4,7 @@ An independent reading of the changes since a4dab09b. The baseline for all compa
 
 ## Answers, before and after
 
-The later build was ec5d89d7 with the changes of [the judge's last finds](../last-finds-of-the-judge.md). Later commits were only read.
+The later build was ec5d89d7 with the changes of [the judge's last finds](../decisions/last-finds-of-the-judge.md). Later commits were only read.
 
 | questions | liars that are named | causes |
 |---|---|---|

@@ -64,4 +64,4 @@ That reviewer also read two tests that were replaced later.
 | test | verdict |
 |---|---|
 | `copies_that_stopped_at_a_hole…` | Fair. It demands the same blocks in the same 30 s. The old one had a keeper ready without blocks that another disk still held, against the promise of `/ready`. The new one forbids that, and a test beside it forbids a needless 503. |
-| `a_loss_before_the_first_record_is_admitted_outside_the_log` | Fair. It demanded that a log with records keep its loss out of the seal, which was [the bug](../an-accepted-loss-was-only-in-the-log.md). The spans are still exact. One cost: the whole loss of a log with no records is now a gap from the beginning, and not from its head. |
+| `a_loss_before_the_first_record_is_admitted_outside_the_log` | Fair. It demanded that a log with records keep its loss out of the seal, which was [the bug](../bugs/an-accepted-loss-was-only-in-the-log.md). The spans are still exact. One cost: the whole loss of a log with no records is now a gap from the beginning, and not from its head. |

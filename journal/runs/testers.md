@@ -26,7 +26,7 @@ Three finds were made twice.
 | 10 nodes, an upgrade from 0.2.0, floods | 7710611 | 29 | 701 | 2,559 | (a) |
 | 12 nodes, a liar that floods | 7710612 | 38 | 544 | 2,214 | (a), (c) |
 
-- (a) `verified_is_connected` failed. [The check was wrong](../history-checker-excuses.md#causes-that-only-a-rerun-finds). Of 248 such filters, 243 changed the route by the tester's own shortest paths; five were not explained.
+- (a) `verified_is_connected` failed. [The check was wrong](history-checker-excuses.md#causes-that-only-a-rerun-finds). Of 248 such filters, 243 changed the route by the tester's own shortest paths; five were not explained.
 - (b) One log had eight copies for minutes, after a twin with paused witnesses, a cold start and a partition. That run was not traced. In memory, three stalled witnesses, a cold start and a partition give eight, and four
   65 s later: `known_issue_a_partition_soon_after_such_a_stall_leaves_at_most_six_copies`. A write needs three witnesses in reach, so the only other choice is to confirm none.
 - (c) Healthy nodes were not sealed 17 to 19 s into a damaged backlog. The cores were saturated. Not traced.
@@ -76,7 +76,7 @@ no write that it lost had a sound copy, and each one sampled was a gap.
 | restores, 2 nodes | 521 | 5 | 50 | 104 | held; 0 lost |
 | restores, 2 nodes | 522 | 6 | 160 | 304 | held; 0 lost |
 
-- (e) One answer exits 3, not 4: a `false-obstacle` liar is unverified ("had acknowledged more than its log shows") and not named, after its key was rotated. One attempt did not repeat it. [A later one did](../made-up-receives-named-nobody.md), in memory.
+- (e) One answer exits 3, not 4: a `false-obstacle` liar is unverified ("had acknowledged more than its log shows") and not named, after its key was rotated. One attempt did not repeat it. [A later one did](../bugs/made-up-receives-named-nobody.md), in memory.
 - (f) A quarantined node's gap says `retry: false`, and fills after `readmit`. `history` of it then lists changes during the quarantine that a complete `changes` leaves out.
 - (g) A `why-not` for one next hop names a nearer obstacle, and not the missing origin as well. Not judged.
 - (h) `effects` shows a send as `in_flight` after the same message came again in a later send.
@@ -91,7 +91,7 @@ The load was 25 to 330. P31, P36 and P37 were not checked.
 | Its crashes and partitions again, one at a time | 94407211 | 17 | 31,587 | 4,935 | Held. 84 calls were skipped, and 10 questions not asked again. |
 | Its restores, roster changes and retirement | 94407322 | 6 | 23,441 | 2,974 | Held. |
 | The same | 94407433 | 6 | 24,505 | 3,070 | **Broken:** one answer of 1,239 ran out of time after healing, at a load near 300. |
-| `tools/history`, 10 nodes | 9440751 | 22 | 326 | 1,824 | **Broken:** [a true step was faulty](../true-step-of-a-liar-was-faulty.md). One `why` that ran as the fleet was killed had a false permanent gap, which did not repeat. |
+| `tools/history`, 10 nodes | 9440751 | 22 | 326 | 1,824 | **Broken:** [a true step was faulty](../bugs/true-step-of-a-liar-was-faulty.md). One `why` that ran as the fleet was killed had a false permanent gap, which did not repeat. |
 
 Leads that it had no time for: three notaries that have not heard of a loss, and answer first; losses that are offered to a peer before the roster version that it needs; and `rotate` while a node is down, then a restore and `retire`.
 

@@ -74,7 +74,7 @@ All on `366b3a75`, on four busy cores.
 
 | check | result |
 |---|---|
-| 3,500 simulator seeds, from 7037337344. There was no time for 5,000. | **Eight broke.** Five are [traced and fixed](../what-fresh-seeds-found.md), one of them a lost write. In 7037337908, 7037339846 and 7037340691, a `why` differed with and without [cells](../cells.md). |
+| 3,500 simulator seeds, from 7037337344. There was no time for 5,000. | **Eight broke.** Five are [traced and fixed](../bugs/what-fresh-seeds-found.md), one of them a lost write. In 7037337908, 7037339846 and 7037340691, a `why` differed with and without [cells](../decisions/cells.md). |
 | Restores of real processes under writes: 24, on 8 to 12 nodes. As few disks stayed as left each log one copy. The others were empty, old, or old and damaged, and the sound ones often came late. Only the manual's steps were followed. | All 2,366 confirmed writes came back, and every node was ready. |
 | `slow_seal_file_damaged`, and `slow_stale_seal_erases_log` staged with `--short-retention` | Both held. |
 | `lab bench incident --rate 500 --qps 10 --seconds 100` on Geant2012 with the airrflow workflow, seed 2243718315 | None of 1,000 answers was wrong. 99.4% verified the cause, 0.6% showed it as a lead, and 24.1% were partial. |

@@ -17,7 +17,7 @@ The lost write is one: the judge demands a drop that a put of the same milliseco
 | 7100003722 | random | no false green | question 28 (why): r-1@245 hangs only from a false step |
 | 7100003776 | drop-acked | no false green | question 17 (why): r-1@110 is not what the rules give |
 
-`inquest lab simulate --trace --runs 1 --seed SEED` repeats one. [The sweep before](../what-fresh-seeds-found.md) broke 8 of 3,500, so fixing those did not lower the rate by much.
+`inquest lab simulate --trace --runs 1 --seed SEED` repeats one. [The sweep before](../bugs/what-fresh-seeds-found.md) broke 8 of 3,500, so fixing those did not lower the rate by much.
 
 ## Real processes, at `3e3348cc`
 

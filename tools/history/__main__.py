@@ -150,7 +150,7 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--fault", action="append", help="a kind of fault to make [default: all]")
     run.add_argument("--record", type=Path, help="a new folder in which to keep the record")
     # Checks a rolling upgrade too. Off because it needs an older build. `.ci/run` turns it on
-    # (journal/quick-ci.md).
+    # (journal/decisions/quick-ci.md).
     run.add_argument("--upgrade-from", type=Path, help="an older binary, on which the nodes begin")
     run.set_defaults(index=0, favour=[])
     clients.add_argument("--dir", type=Path, required=True, help="a folder made by `lab up`")

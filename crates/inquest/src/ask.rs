@@ -35,7 +35,7 @@ pub enum Command {
         /// Give the whole trail of the last change, with nothing folded
         // Shows every step behind one change. Off because that trail is large and often misses the
         // cause: on 80 nodes it had 2,730 vertices and named the withdrawal in 11 of 24 answers,
-        // against 16 vertices and 48 of 48 (journal/bursts.md). Turn it on when the last step
+        // against 16 vertices and 48 of 48 (journal/decisions/bursts.md). Turn it on when the last step
         // itself is in doubt.
         #[arg(long)]
         last: bool,
@@ -54,7 +54,7 @@ pub enum Command {
         about: About,
         /// Explain why it never went away
         // Asks the opposite question, so it is off. Turn it on for a tuple that stands and should
-        // not. journal/gone-by-key-alone.md has how it searches.
+        // not. journal/bugs/gone-by-key-alone.md has how it searches.
         #[arg(long)]
         gone: bool,
     },
@@ -121,7 +121,7 @@ pub struct Options {
 struct Handling {
     /// Write the answer with its proofs, for `check` and `show`
     // Lets anyone check the answer offline. Off because it writes a file, which had 20.8 MB for
-    // 49,571 vertices (journal/gateway.md). Turn it on for a postmortem, or before logs expire.
+    // 49,571 vertices (journal/decisions/gateway.md). Turn it on for a postmortem, or before logs expire.
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
     #[command(flatten)]
@@ -132,7 +132,7 @@ struct Handling {
 pub struct Via {
     /// Ask through `inquest serve` at this URL. The answer is still checked here
     // Saves the handshakes with the nodes, and needs no key. Off because it needs a running gateway
-    // (journal/check-once.md). Turn it on in a large fleet, or when the nodes are far away.
+    // (journal/decisions/check-once.md). Turn it on in a large fleet, or when the nodes are far away.
     #[arg(long, value_name = "URL", env = "INQUEST_GATEWAY")]
     gateway: Option<String>,
     #[command(flatten)]

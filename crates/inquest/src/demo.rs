@@ -43,7 +43,7 @@ pub struct Args {
     #[arg(long, value_name = "ADDR")]
     listen: Option<String>,
     /// Play incidents on real FRR, GoBGP and BIRD, in network namespaces; needs root
-    // Off because it needs root and the daemons. journal/a-passive-tap.md has the design.
+    // Off because it needs root and the daemons. journal/decisions/a-passive-tap.md has the design.
     #[arg(long, conflicts_with = "listen")]
     routers: bool,
 }

@@ -76,7 +76,7 @@ async fn accept_keeping_the_past(
 
 /// Gives what the node was waiting for.
 async fn tell_node(args: &Args, asker: &Asker, node: NodeId, name: &str) -> anyhow::Result<String> {
-    // Off by default, since a thief could have made those inputs up: journal/parts-under-a-replaced-key.md.
+    // Off by default, since a thief could have made those inputs up: journal/bugs/parts-under-a-replaced-key.md.
     let request = match args.trust_former_keys {
         true => Request::AcceptLossTrusting { why: args.why.clone() },
         false => Request::AcceptLoss { why: args.why.clone() },

@@ -33,7 +33,7 @@ pub struct Args {
 pub struct TokenSource {
     /// A file with the gateway's token [default: the value of INQUEST_TOKEN]
     // A token lets other users and machines ask. There is none by default, so a gateway then
-    // answers only its own user, on loopback (journal/who-may-read.md).
+    // answers only its own user, on loopback (journal/decisions/who-may-read.md).
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
 }

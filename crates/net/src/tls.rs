@@ -87,7 +87,7 @@ impl Dialer {
         config.alpn_protocols = vec![named(protocol, self.cluster)];
         // Resuming would shorten a reconnect; that gain was not measured. It is off at both ends,
         // so that each connection proves its key against the current roster
-        // (journal/library-assumptions.md). Turn it on only if tickets end with a revocation.
+        // (journal/runs/library-assumptions.md). Turn it on only if tickets end with a revocation.
         config.resumption = Resumption::disabled();
 
         let socket = timeout(CONNECT_TIMEOUT, self.reach(member)).await??;

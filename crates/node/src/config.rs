@@ -45,7 +45,7 @@ pub struct Config {
     pub metrics: Option<SocketAddr>,
     /// The most that the live tuples may come to, in bytes.
     // Lets a router hold full tables. Unset, it is what fits a snapshot even if nothing compresses.
-    // Raise it when `inquest_state_percent` nears 87. journal/a-passive-tap.md has the figures.
+    // Raise it when `inquest_state_percent` nears 87. journal/decisions/a-passive-tap.md has the figures.
     pub state_limit: Option<usize>,
 }
 

@@ -41,7 +41,7 @@ pub enum Edit {
         file: PathBuf,
         /// Retire every active node that the file does not list
         // Takes a rack out in one step. Off because a retirement is for good, and a file may be cut
-        // short. Turn it on when the file is the whole fleet (journal/a-roster-change-moves-little.md).
+        // short. Turn it on when the file is the whole fleet (journal/decisions/a-roster-change-moves-little.md).
         #[arg(long)]
         retire_others: bool,
     },

@@ -24,7 +24,7 @@ pub struct Simulate {
     /// In place of seeds, try every way of making up to this many edits to a few short logs
     // Covers every short combination of lies, which seeds only sample. Off because the cases
     // multiply with each edit. Turn it on after a change to the checker. Single edits once broke a
-    // promise in 201 of 574 cases (journal/lawful-run.md).
+    // promise in 201 of 574 cases (journal/decisions/lawful-run.md).
     #[arg(long, value_name = "COUNT", conflicts_with_all = ["runs", "seed", "lie"], value_parser = clap::value_parser!(u8).range(0..=3))]
     edits: Option<u8>,
     /// Make each further edit within this many chances of the last [default: anywhere]
@@ -35,7 +35,7 @@ pub struct Simulate {
     case: Option<sim::Case>,
     /// Print each action, and each answer that breaks a promise; best with --runs 1
     // Shows how a run went wrong. Off because many runs bury the verdict. Turn it on to trace one
-    // failed seed. journal/simulator.md describes the runs.
+    // failed seed. journal/decisions/simulator.md describes the runs.
     #[arg(long)]
     trace: bool,
 }

@@ -60,7 +60,7 @@ pub struct Options {
     /// incident: ask from this process over warm connections, with no gateway
     // Leaves out the gateway's share of the wait. Off because a team in an incident shares a
     // gateway. Turn it on to tell a slow gateway from a slow fleet. Its gain for this workload was
-    // not measured; journal/gateway.md has it for `everyday`.
+    // not measured; journal/decisions/gateway.md has it for `everyday`.
     #[arg(long, conflicts_with_all = ["cold", "gateway"])]
     pub direct: bool,
     /// incident: the task graph of its jobs, as WfCommons JSON [default: a shuffle of 25 tasks]
@@ -81,17 +81,17 @@ pub struct Options {
     /// incident: ask about the load's hottest prefixes, in place of planted ones
     // Measures keys with a long history in every window. Off because the usual run plants one
     // cause for each prefix, which can be judged more strictly. Turn it on after a change to the
-    // index or to bursts. See journal/measuring-what-a-question-costs.md.
+    // index or to bursts. See journal/decisions/measuring-what-a-question-costs.md.
     #[arg(long)]
     pub hot: bool,
     /// incident: also ask about routes that cross a flapping link or two failures
     // Adds the questions that need trials. Off because some of them have two right answers. Turn
-    // it on after a change to trials. See journal/measuring-what-a-question-costs.md.
+    // it on after a change to trials. See journal/decisions/measuring-what-a-question-costs.md.
     #[arg(long, conflicts_with = "hot")]
     pub overlaps: bool,
     /// incident: also ask this many different wide questions at once
     // Shows whether large answers hold up small ones: beside 50, small ones had a median of 44 ms
-    // and a p99 of 1.0 s (journal/large-beside-small.md). Off because they change the load that is
+    // and a p99 of 1.0 s (journal/decisions/large-beside-small.md). Off because they change the load that is
     // measured. Turn it on after a change to how questions share an asker.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub beside_wide: u32,
@@ -103,7 +103,7 @@ pub struct Options {
     pub silence_quarter: bool,
     /// everyday: let every node chase each withdrawal, which makes answers of thousands of vertices
     // Gives much larger answers: up to 2,000 vertices on 64 nodes, against 445
-    // (journal/benchmark-design.md). Off because their size then grows with the fleet, so runs do
+    // (journal/decisions/benchmark-design.md). Off because their size then grows with the fleet, so runs do
     // not compare. Turn it on to measure a fleet with no filters.
     #[arg(long)]
     pub unbounded: bool,
@@ -139,7 +139,7 @@ pub struct Options {
     pub repeats: u32,
     /// Added to each of the asker's round trips [default: 20 for deep, else 0]
     // Stands in for a wide network. Off except for `deep`, whose wait is its round trips. Turn it
-    // on to estimate the wait from another site. journal/depth.md has the runs that use it.
+    // on to estimate the wait from another site. journal/decisions/depth.md has the runs that use it.
     #[arg(long, value_name = "MS")]
     pub round_trip_ms: Option<u64>,
     /// old: how long the fleet records on each day of its past
@@ -147,7 +147,7 @@ pub struct Options {
     pub daily_s: u64,
     /// recover: delete the node's data before it restarts
     // Adds the time to fetch the log from witnesses. Off because most restarts keep their disk.
-    // Turn it on to learn what replacing a disk takes. journal/copies-are-pulled-newest-first.md
+    // Turn it on to learn what replacing a disk takes. journal/decisions/copies-are-pulled-newest-first.md
     // has the design; it does not measure this switch.
     #[arg(long)]
     pub wipe: bool,

@@ -46,7 +46,7 @@ struct Line<'a> {
     who: String,
     #[serde(default)]
     why: String,
-    // Confirms in about 0.1 s in place of one or two (journal/sealing-early.md). Off because it closes
+    // Confirms in about 0.1 s in place of one or two (journal/decisions/sealing-early.md). Off because it closes
     // a block early and brings a seal forward, which costs syncs, disk and CPU. Turn it on when someone
     // waits for the write.
     #[serde(default)]
@@ -55,7 +55,7 @@ struct Line<'a> {
     /// When a feed saw the changes, in Unix milliseconds by this machine's clock.
     seen: Option<u64>,
     // Says that the feed did not see the changes happen. Off because most are seen. It gains no
-    // speed; journal/observed-tables.md has the design.
+    // speed; journal/decisions/observed-tables.md has the design.
     #[serde(default)]
     found: bool,
     #[serde(default)]

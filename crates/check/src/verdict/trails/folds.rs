@@ -1,4 +1,8 @@
 //! What `why` leaves out under a loop: the supports of values that did not last, and a long hunt.
+//!
+//! A value that gets worse three times in a row is folded, until a pause of 1 s. A hunt of over eight
+//! changes is folded across its pauses, if it ends with no value or with one that rests on something
+//! withdrawn. The trail then goes straight to the change that ended the best value.
 
 use foldhash::HashSet;
 use inquest_roster::Position;

@@ -1,4 +1,9 @@
 //! The time before a trail began, in which something was ready and was held up.
+//!
+//! What is held up is a choice, or a tuple that shares a value with the asked key, such as its prefix or
+//! job. A fallback is not, nor is a value that only comes back. A hold begins once all other conditions
+//! were ready, and ends with a removal or a new value. One that was lifted to no effect counts from its
+//! start.
 
 use inquest_log::Record;
 use inquest_roster::Time;
