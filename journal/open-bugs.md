@@ -63,6 +63,9 @@
   A filter that is added to the tap's session shows only after 5 s without `show_config`. A session that BIRD's `disabled` shuts is still a guess.
 - Gateways: relaying took about 70 ms a question on 2,400 overloaded nodes, and was [not profiled](decisions/check-once.md). No test pins the bytes of the queries, so nothing reminds one to raise `QUERIES`.
   A command's `SIGABRT` at exit was never reproduced, so its fix is unconfirmed.
+  The goals of 500 ms for a cold command and for a dying machine were not measured at scale, and the delays before a second source is asked were not tuned there.
+  Findings are shared only under one seal and, but for confirmations, one window. A nearby command no longer uses the gateway's cache.
+  No test has a relay replay a true, older seal. The case `guard_gateway_accuses_with_replaced_key` fails while it sets up, probably because it cannot parse a proof of format 5.
 - Tests: `overload::a_runaway_rule…` timed out once on half a core. `test_a_node_cut_off_keeps_logging_and_confirms_later` failed 2 of 908 runs, once probably by the loop that ran it. `deploy/absences.rs` and `clocks.rs` have fixed waits.
 - Judges: [the review](runs/review-of-changed-judges-0.5.0.md) lists those that are still weaker than in 0.3.0.
 
