@@ -35,6 +35,8 @@
 
 ## Read or seen once, and not attempted
 
+- Notes: no test covers the wait for busy notaries, the prefetch of a job's senders, or the bound on a file's compressed notes. With 6 of 7 notaries stopped, a `why-not` took 6 s, untraced.
+  The links still cost each new window about 7 ms on 2,400 nodes. `ignored_inputs::sweep` was not run again after its last fix.
 - Notes: after a `recover`, earlier times are read from the nodes' own chains, so a liar whose headers name other notes than it gave the notaries can then change a complete answer.
   `why` at a liar does not show as a lead the loss of its backup route, if that came over a second before its false step.
 - Routers: a path that lost the selection upstream has the outcome `filtered`.

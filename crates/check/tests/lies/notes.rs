@@ -28,6 +28,14 @@ impl Stage {
         self.notes_for(&query).0
     }
 
+    /// From now on the node lags in the notaries' log, if there is one.
+    fn leave_notes_unfiled(&mut self, node: usize) {
+        if self.cluster.rosters().format() >= Format::Fifth {
+            self.nodes[node].misnotes = Some(|body| (body.changes, body.book) = (None, None));
+            self.put(node, "originate(13.0.0.0/8)");
+        }
+    }
+
     /// Also how many requests that took.
     fn notes_for(&self, query: &NotesQuery) -> (Arc<FleetNotes>, usize) {
         let (mut walk, mut requests) = (self.start(self.question(Subject::Members)), 0);
@@ -213,6 +221,19 @@ fn a_node_that_hides_its_log_is_known_by_the_pages_that_notaries_have() {
 }
 
 #[test]
+fn a_node_that_hides_its_log_is_known_by_the_notaries_log_unless_it_lags() {
+    let mut stage = chain_in(Format::Fifth);
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(0)).then_some(reply));
+    let ask = |stage: &Stage| stage.notes(&["originate(_)"], Time(0), stage.now.minus_ms(1));
+    let notes = ask(&stage);
+    assert_eq!(stage.words(&notes.earlier), [format!("r-0 +originate({PREFIX})")]);
+    assert_eq!(notes.unknown, []);
+    stage.leave_notes_unfiled(0);
+    stage.wait(1);
+    assert!(matches!(ask(&stage).unknown[..], [(node, Unknown::Unread(_))] if node == id(0)));
+}
+
+#[test]
 fn a_withdrawal_that_the_notes_leave_out_is_an_offence() {
     let mut stage = Stage::converged(&CHAIN);
     stage.nodes[0].misnotes = Some(|body| body.changes.iter_mut().for_each(|it| it.notes.clear()));
@@ -241,7 +262,11 @@ fn job_among(format: Format, nodes: usize) -> Stage {
 
 #[test]
 fn a_job_reads_only_the_logs_that_took_part_and_its_saved_proof_has_the_notes() {
-    let mut stage = job_among(Format::Fourth, 12);
+    [Format::Fourth, Format::Fifth].into_iter().for_each(assert_a_job_reads_only_its_logs);
+}
+
+fn assert_a_job_reads_only_its_logs(format: Format) {
+    let mut stage = job_among(format, 12);
     stage.follow_notes();
     stage.meddle = Box::new(|_, request, reply| {
         assert!(request.head.signer <= id(1), "{request:?}");
@@ -260,8 +285,14 @@ fn a_job_reads_only_the_logs_that_took_part_and_its_saved_proof_has_the_notes() 
     };
     let mut proof = walk.proof();
     assert_eq!(check(&proof).digest, verdict.answer.digest);
+    // The pages of the notaries' log are never left out.
     proof.leave_out_notes();
-    assert!(!check(&proof).complete, "pages on the checker's shelf are no part of a proof");
+    let is_whole = format == Format::Fifth;
+    assert_eq!(
+        check(&proof).complete,
+        is_whole,
+        "pages on the checker's shelf are no part of a proof"
+    );
 }
 
 #[test]
@@ -356,4 +387,23 @@ fn notes_that_were_lost_with_a_whole_log_are_a_permanent_gap() {
     let keys = vec![stage.pattern("link(_)")];
     let query = NotesQuery { keys, since: then, from: then, to: then };
     assert_eq!(stage.notes_for(&query).0.unknown, [(id(0), Unknown::Lost)]);
+}
+
+#[test]
+fn notes_outlast_a_whole_log_with_the_notaries_and_are_a_permanent_gap_if_they_lagged() {
+    for lags in [false, true] {
+        let mut stage = chain_in(Format::Fifth);
+        if lags {
+            stage.leave_notes_unfiled(0);
+        }
+        stage.wait(1);
+        let (keys, then) = (vec![stage.pattern("link(_)")], stage.now.minus_ms(1));
+        let query = NotesQuery { keys, since: then, from: then, to: then };
+        let before = stage.notes_for(&query).0;
+        crate::spans::start_empty(&mut stage, true);
+        stage.close(1_000);
+        let after = stage.notes_for(&query).0;
+        assert_eq!(after.unknown, Vec::from_iter(lags.then_some((id(0), Unknown::Lost))));
+        assert!(lags || after.earlier == before.earlier);
+    }
 }

@@ -65,6 +65,7 @@ impl Asked {
         cluster: &Arc<Cluster>,
         seal: &Certified,
         served: impl Fn(NodeId, &Request) -> Option<Reply>,
+        notaries: impl Fn(&FleetRequest) -> Vec<Packed>,
     ) -> Self {
         let Verdict { answer, evidence } = &self.verdict;
         let regroup = match self.number % 6 {
@@ -78,7 +79,8 @@ impl Asked {
             regroup.zip(Walk::new(cluster.clone(), seal.clone(), self.question.clone()).ok());
         self.depends_on_cells = walk.is_some_and(|(regroup, walk)| {
             let [usual, regrouped] =
-                [answer.clone(), regroup(walk).run(served).answer].map(without_exhibits);
+                [answer.clone(), regroup(walk).run_with_notary(served, notaries).answer]
+                    .map(without_exhibits);
             if usual != regrouped {
                 tracing::debug!("with the usual cells: {usual:#?}\nwith others: {regrouped:#?}");
             }
@@ -258,7 +260,12 @@ pub(super) fn ask(
     };
     let sources = (in_reach, notaries(world, unreachable));
     let asked = ask_through(&world.cluster, seal, number, question, calm, &[], sources)?;
-    Some(asked.with_other_cells(&world.cluster, seal, |source, it| true_reply(world, source, it)))
+    Some(asked.with_other_cells(
+        &world.cluster,
+        seal,
+        |source, it| true_reply(world, source, it),
+        notaries(world, &[]),
+    ))
 }
 
 /// The same, with every node in reach and with the lies that have been published.

@@ -40,7 +40,7 @@ pub fn ask_all(stage: &Stage, script: &Script, cuts: Cuts) -> Vec<Asked> {
             &[],
             (edited, |_: &_| Vec::new()),
         )
-        .map(|asked| asked.with_other_cells(&stage.cluster, &seal, served))
+        .map(|asked| asked.with_other_cells(&stage.cluster, &seal, served, |_| Vec::new()))
     };
     let tellings = [None, stage.edits.replies].into_iter().dedup();
     let whole =
