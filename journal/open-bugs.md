@@ -78,3 +78,10 @@
 | 20,000 simulator seeds | 240, at `45ee0cb4`, of which none broke |
 | 100,000 random questions with no unmarked wrong cause | About 111,000 `why` and `effects`, with 30 finds; 13,500 `why-not`s, with 4; 12,000 of all verbs beside deadlines, with 5; 54,826 on observed tables, with 7. For 0.6.0, about 71,000 more of all verbs, with 13 finds, and none with `INQUEST_IDLE`. Those that are left are above. |
 | 50 history runs in a row, and 10 on 24 nodes | Only those of CI |
+
+## Filed blocks
+
+- Whole questions were measured only with a narrower check than today's, and on 80 nodes. See the [figures](decisions/filed-blocks.md).
+- Recording is about 0.5 µs an event dearer in `examples/pack`, and was not compared on running nodes. Larger bundles would probably win that back, but the cold form fixes them once format 5 is released.
+- Proofs without a hunt are mostly 5 to 20% larger, and a whole batch takes about four times the bytes.
+- By estimate, a liar's filed block can take about 300 MB while a witness audits it, outside the audit's own limit. No test.

@@ -24,20 +24,23 @@ An index of flushes alone would have saved an eighth. The rest is the tree: a de
 
 A read by position goes through the sequence, and gives one ordinary log, so no claim changed. Two checks read by key: a sender's account, and the replay behind a fold. Both only acquit. Whatever they doubt is read again by position.
 
-**One check is narrower.** Behind a fold, each receive used to be held against the step before it. In a filed block that is done only for a receive that was not sent after its peer's last.
-No signature was checked there, so a liar could always pass by logging its false receive behind a true one. Witnesses prove both.
+**A narrower check was tried, and taken back.** Behind a fold, each receive is held against the step before it, which takes a leaf of the sequence and one of another topic. We first did that only for a receive that was not sent after
+its peer's last. Review showed that a made-up receive, or an old one repeated, then went unnamed. `hunts.rs` now tests both.
+
+Two new lies can still go unnamed by an answer, and are [known issues](../../docs/known-issues.md): a stray that agrees with everything, and a header that leaves out a flush.
 
 ## Results
 
 `examples/pack`, one node with 8 peers at the full rate. Each cell is by position, then filed.
 
-| | KB | pages | µs to serve | µs to check |
-|---|---|---|---|---|
-| A quiet sender, between exact times | 13, 12 | 66, 57 | 1,000, 630 | 140, 130 |
-| A prefix that flapped | 103, 32 | 217, 104 | 4,100, 1,800 | 1,200, 440 |
-| The hottest prefixes | 5,100, 214 | 7,000, 520 | 105,000, 18,000 | 65,000, 8,100 |
+| | KB | pages | µs to serve | µs to check | KB and pages with the narrower check |
+|---|---|---|---|---|---|
+| A quiet sender, between exact times | 13, 12 | 66, 57 | 1,300, 780 | 220, 190 | the same |
+| A prefix that flapped | 104, 46 | 220, 140 | 4,900, 2,700 | 1,700, 940 | 32; 104 |
+| The hottest prefixes | 5,100, 1,100 | 7,100, 2,600 | 114,000, 53,000 | 76,000, 32,000 | 214; 520 |
 
 `lab bench cost --nodes 80 --rate 4000 --seed 2 --window-s 10 --qps 5 --seconds 8 --cold`, one run of each on a busy machine. In both, 34 of the 40 answers had a gap because the benchmark did not serve the fleet's notes.
+**The filed run had the narrower check, and was not repeated.** So all its rows but the senders' accounts overstate today's gain.
 
 | | by position | filed |
 |---|---|---|

@@ -8,7 +8,7 @@ use inquest_check::{Answer, LogQuery, Subject, Task, TrailQuery};
 use inquest_log::notes::NotesPage;
 use inquest_log::{Entry, Message};
 use inquest_roster::Time;
-use inquest_rules::STANDARD;
+use inquest_rules::{Cause, STANDARD};
 use itertools::Itertools;
 
 use crate::bursts::{LINE, ORIGIN, burst, causes, leads, quiet};
@@ -370,6 +370,27 @@ fn a_lie_in_the_middle_of_a_folded_hunt_names_its_liar() {
     stage.nodes[8].conduct = honest;
     rounds(&mut stage, 12);
     assert!(burst(&stage, ASKED, ROUTE).names_a_liar(), "the liar is not named");
+}
+
+/// `r-6` logs the receive outside any batch, and obeys it.
+#[test]
+fn a_receive_without_a_batch_in_the_middle_of_a_folded_hunt_names_its_liar() {
+    for is_made_up in [false, true] {
+        let mut stage = mesh();
+        let offer = stage.event(6, stage.held(6, &format!("advert(r-1, {PREFIX})")));
+        let Cause::Receive { sent_at } = offer.cause else { panic!("{offer:?}") };
+        stage.retract(0, ORIGIN);
+        rounds(&mut stage, 4);
+        let sent_at = if is_made_up { 1 << 20 } else { sent_at };
+        stage.flush(6);
+        for (tuple, present) in [(offer.tuple.clone(), true), (offer.tuple.key_only(), false)] {
+            stage.receive(6, &Message { tuple, present, sent_at: sent_at + u64::from(!present) });
+        }
+        rounds(&mut stage, 10);
+        let answer = burst(&stage, ASKED, ROUTE);
+        assert!(answer.vertices[0].folded.is_some(), "{answer:#?}");
+        assert_eq!(answer.named(), ["r-6 unbatched"]);
+    }
 }
 
 /// `r-1` to `r-9` all have links to one another. The origin is behind `r-1`, and `r-10` far behind `r-2`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use inquest_log::{Head, LinkKey, Log, Packed, PageSet, Read, Record, Touched};
 use inquest_roster::{NodeId, Time};
-use inquest_rules::{Program, STANDARD};
+use inquest_rules::{Cause, Program, STANDARD};
 
 use crate::timed;
 
@@ -58,7 +58,7 @@ pub fn measure(head: &Head, stored: &[Packed], records: &[Record]) {
     });
 }
 
-/// Reads what stood at the start, and every change.
+/// Reads what stood at the start, every change, and the step before each receive, as a replay does.
 fn history(log: &Log, prefix: &[u8], is_key: bool, span: std::ops::Range<u64>) -> Read<()> {
     let standing = match is_key {
         true => Vec::from_iter(log.version(prefix, span.start)?),
@@ -68,9 +68,13 @@ fn history(log: &Log, prefix: &[u8], is_key: bool, span: std::ops::Range<u64>) -
         Some(_) => Ok(()),
         None => log.record_under(&it.key, it.position).map(drop),
     })?;
-    log.changes(prefix, span, usize::MAX)?
-        .iter()
-        .try_for_each(|it| log.record_under(&it.key, it.position).map(drop))
+    for version in log.changes(prefix, span, usize::MAX)? {
+        let record = log.record_under(&version.key, version.position)?;
+        if record.entry.event().is_some_and(|it| matches!(it.cause, Cause::Receive { .. })) {
+            log.record(log.placed(record.position - 1)?.step)?;
+        }
+    }
+    Ok(())
 }
 
 type Reads<'a> = &'a dyn Fn(&Log, &[u8]) -> Read<()>;

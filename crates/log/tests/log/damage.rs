@@ -168,7 +168,9 @@ fn a_signer_that_mutates_a_page_is_caught_or_changes_no_lookup() {
                     // A filed key is written once, so to change it makes another true log.
                     let own = crate::IS_FILED.then(|| Model {
                         records: (model.records[..180].iter().cloned())
-                            .chain(log.records(180..head.end).map_while(Result::ok))
+                            .chain(
+                                log.records(log.block(15).unwrap().positions).map(Result::unwrap),
+                            )
                             .collect(),
                         ..Model::new(0, 1)
                     });
