@@ -39,6 +39,10 @@
   The links still cost each new window about 7 ms on 2,400 nodes. `ignored_inputs::sweep` was not run again after its last fix.
 - Notes: after a `recover`, earlier times are read from the nodes' own chains, so a liar whose headers name other notes than it gave the notaries can then change a complete answer.
   `why` at a liar does not show as a lead the loss of its backup route, if that came over a second before its false step.
+- The [kernel](decisions/a-kernel-that-checks-drafts.md) runs no trials, so a draft can link a bystander of the same prefix or job. The lists of observed tables are still the search's.
+  Its boundary is module privacy and not a crate, the files that implement `Prover` have about 5,900 lines, and its CPU cost has not been measured.
+- Older saved answers: six true ones of 0.4.0 that were confirmed are now `REVISED`, while twelve that were not now pass. `crates/check/tests/lies/older/refused.txt` lists them, with 23 of 0.5.0.
+  The notes on an older answer's absences, sends, resets and effects are its saver's word. In the 23 of `unrefuted.txt`, so is a wrong cause.
 - Routers: a path that lost the selection upstream has the outcome `filtered`.
   Edits of route maps are always marked. [The runs](runs/new-incidents-on-real-daemons.md#what-is-left) have the rest.
 - Defaults: a gateway without a token answers a relay of its own user that adds no header, if that listens on a Unix socket or forks for each connection ([why](decisions/who-may-read.md)).

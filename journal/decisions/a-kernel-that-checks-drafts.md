@@ -44,15 +44,15 @@ The file's graph becomes a draft (`verdict/claims.rs`). The counts are for 212 a
 | option | true ones refused, of 152 | wrong ones that pass, of 60 |
 |---|---|---|
 | Each lookup has its own excuse (before) | 12 | 0 |
-| The draft alone, not run but counted from the reasons of the next row | 6 or 7 | about 37 |
-| The draft, and today's search too where it lacks no page (chosen) | 7 | 23 |
+| The draft alone, not run but counted from the reasons of the next row | about 6 | about 37 |
+| The draft, and today's search too where it lacks no page (chosen) | 6, all of which passed before | 23 |
 | The same, with any lasting gap of a search that lacks pages | no fewer, and one true answer of 0.5.0 more | 23 |
 | Exit 3 wherever a cause rests on a trial | most why-nots in a large fleet | not measured |
 
 The 23 have true vertices, and name a bystander or omit a cause. They exit 0 with a `CHECKS` line, and the cluster can refute them. That is the price of deleting the branches.
 A saver can always withhold a page that only the search reads, so the second search guards against an old release's mistakes, and not against a forger.
 
-Of 0.5.0, all 151 answers from a cluster of 20 with two liars pass, and all five from 2,400 nodes. Of 2,599 from its own tests, today's search finds other causes, links or gaps for 19, among them its known issues.
+Of 0.5.0, all 151 answers from a cluster of 20 with two liars pass, and all five from 2,400 nodes. Of 2,599 from its own tests, today's search finds other causes, links or gaps for 21. Eight are its known issues, and its judge passed most of the rest.
 Two more lack the page of an observation: a search meets one in a span or as a snapshot's copy, and `claims.rs` can only guess which.
 
 A draft is read with three differences, each `claims.is_some()` in one line: two lookups that only a search uses are skipped, and a trace may begin without the pages that place the lookback.

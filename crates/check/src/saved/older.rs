@@ -13,6 +13,9 @@ use super::proof::LACKS_PAGES;
 use crate::Answer;
 use crate::answer::{Accusation, Gap, Kind, Outcome, Status, Vertex};
 
+/// The `LIMIT` lines of releases up to 0.5.0. `{}` stands for one word: a number, a node or a time.
+const LIMITS: &str = include_str!("older/limits.txt");
+
 type ById<'a> = HashMap<&'a str, &'a Vertex>;
 
 /// `drawn` is what the kernel has made of the file's graph.
@@ -33,6 +36,8 @@ pub(super) fn judge(saved: &Answer, drawn: &Answer, searched: &Answer) -> Match 
         Match::Revised("gaps")
     } else if !is_well_formed(saved, &own) || !has_the_lists(saved, drawn, searched) {
         Match::Revised("summary")
+    } else if !saved.limits.iter().all(|it| is_a_known_limit(it) || searched.limits.contains(it)) {
+        Match::Revised("limits")
     } else if !is_searched {
         Match::Unsearched
     } else if drawn.tried.iter().any(|link| !has_link(link, &own, &found)) {
@@ -60,6 +65,13 @@ fn by_id(answer: &Answer) -> ById<'_> {
 
 fn lacks_pages(answer: &Answer) -> bool {
     answer.missing.iter().any(|gap| gap.reason == LACKS_PAGES)
+}
+
+fn is_a_known_limit(line: &str) -> bool {
+    LIMITS.lines().any(|known| {
+        let mut words = known.split(' ').zip_longest(line.split(' '));
+        words.all(|it| it.both().is_some_and(|(known, word)| known == "{}" || known == word))
+    })
 }
 
 /// Whether it says something of its search that today's does not.

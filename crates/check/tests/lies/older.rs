@@ -18,19 +18,12 @@ use crate::verbs::with_a_fallback_in;
 const SAVED: [&[u8]; 2] =
     [include_bytes!("older/0.4.0.jsonl.zst"), include_bytes!("older/0.5.0.jsonl.zst")];
 
-/// True ones, whose proofs lack a page that today's check of one of their vertices reads.
-const SHORT_PROOFS: &[&str] = &[
-    "effects causes.under_a_loop_effects_have_a_change_that_another_set_off-1-4138e3",
-    "why-late observed.effects_waits_holders_and_stays-2-252d15",
-    "why-late rr-43-18d6d7",
-    "why-not rr-18-537570",
-    "why-not rr-33-91b8f8",
-    "why-not rr-6-c03b4b",
-    "why-not rr-9-cac725",
-];
+/// Those that count as true, and are `REVISED`. Either the proof lacks a page that the check of a vertex now reads,
+/// or today's search draws other conclusions from it.
+const REFUSED: &str = include_str!("older/refused.txt");
 
-/// How many of the 60 wrong ones have true vertices, and too few pages to show that their causes are wrong.
-const UNREFUTED: usize = 23;
+/// The wrong ones that have true vertices, and too few pages to show that their causes are wrong.
+const UNREFUTED: &str = include_str!("older/unrefuted.txt");
 
 #[derive(Deserialize)]
 struct Saved {
@@ -43,24 +36,30 @@ struct Saved {
 
 #[test]
 fn the_true_answers_of_earlier_releases_are_confirmed() {
-    assert_confirmed(|name| !SHORT_PROOFS.contains(&name));
+    assert_confirmed(|name| !REFUSED.lines().contains(&name));
 }
 
 #[test]
 #[should_panic(expected = "Revised")]
 fn known_issue_a_true_older_answer_is_confirmed_although_its_checks_now_read_more() {
-    assert_confirmed(|name| SHORT_PROOFS.contains(&name));
+    assert_confirmed(|name| REFUSED.lines().contains(&name));
 }
 
 #[test]
 fn a_wrong_answer_of_an_earlier_release_is_refuted_or_said_not_to_be_searched() {
-    let passed =
-        checked_files(|it| !it.is_true).filter(|it| it.1.is_confirmed()).map(|it| it.1.matches);
-    let passed = passed.collect_vec();
-    assert!(
-        passed.len() <= UNREFUTED && passed.iter().all(|&it| it == Match::Unsearched),
-        "{passed:?}"
-    );
+    for (name, checked) in checked_files(|it| !it.is_true).filter(|it| it.1.is_confirmed()) {
+        assert!(
+            UNREFUTED.lines().contains(&&*name) && checked.matches == Match::Unsearched,
+            "{name}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "a wrong answer passes")]
+fn known_issue_no_wrong_answer_of_an_earlier_release_passes_offline() {
+    let mut listed = checked_files(|it| UNREFUTED.lines().contains(&&*it.name));
+    assert!(!listed.any(|it| it.1.is_confirmed()), "a wrong answer passes");
 }
 
 fn assert_confirmed(is_meant: impl Fn(&str) -> bool) {
@@ -103,13 +102,14 @@ fn an_older_label_passes_another_drawing_and_no_false_vertex_edge_or_conclusion(
         it.vertices.push(stranger.clone());
     };
     let link = stage.why(2, "link(r-1)").vertices.remove(0);
-    let forgeries: [&dyn Fn(&mut Answer); 16] = [
+    let forgeries: [&dyn Fn(&mut Answer); 17] = [
         &|it| {
             let (root, cause) = (it.vertices[0].id.clone(), it.vertices[0].causes[0].clone());
             it.vertices.iter_mut().find(|it| it.id == cause).unwrap().behind = Some(root);
         },
         &|it| it.searched_from = Some("r-1 forged this route".to_owned()),
         &|it| it.vertices.push(it.vertices[1].clone()),
+        &|it| it.limits.push("r-1 forged this route".to_owned()),
         &|it| it.vertices[0].behind = Some(it.vertices[1].id.clone()),
         &|it| it.vertices[0].causes.truncate(1),
         &|it| it.vertices[0].causes.extend(it.root_causes.clone()),
@@ -130,8 +130,11 @@ fn an_older_label_passes_another_drawing_and_no_false_vertex_edge_or_conclusion(
     for (number, forgery) in forgeries.into_iter().enumerate() {
         assert!(matches!(after(forgery), Match::Revised(_)), "forgery {number}");
     }
-    // What a search says of itself can only be its release's word.
-    assert_eq!(after(&|it| it.limits.push("r-1 forged this route".to_owned())), Match::Unsearched);
+    // Where a search stopped can only be its release's word.
+    assert_eq!(
+        after(&|it| it.limits.push("only the last 64 holds were followed".to_owned())),
+        Match::Unsearched
+    );
 }
 
 #[test]
