@@ -9,7 +9,7 @@
 | seeds | what breaks |
 |---|---|
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
-| `lab bench cost --nodes 200 --rate 10 --window-s 30 --seed 3`, kept with `--incidents` and asked again with `--qps 10 --seconds 12` | A complete `why` about a cost rise ends at the liar `r-5`, and lacks the cause as a lead, although correct logs reach it. Untraced. |
+| `lab bench cost --nodes 200 --rate 10 --window-s 30 --seed 3`, kept with `--incidents` and asked again with `--qps 10 --seconds 12` | A complete `why` about a cost rise ends at the liar `r-5`, and lacks the cause as a lead, although correct logs reach it. Untraced. At about `0ede1285`, the same commands gave 120 answers and none wrong. |
 | `sim` 47000000762 | `effects` of a link's new cost omits a send that cites it, and shows a renewal that does. The old cost, given in the same tick, would have led to that send too, so the judge is probably too strict. |
 | `sim` 47000001085 | It took over 120 s on a busy host. Not rerun. |
 | `sim` 20000002579 | It takes 300 s of CPU. |
@@ -72,6 +72,9 @@
   The goals of 500 ms for a cold command and for a dying machine were not measured at scale, and the delays before a second source is asked were not tuned there.
   Findings are shared only under one seal and, but for confirmations, one window. A nearby command no longer uses the gateway's cache.
   No test has a relay replay a true, older seal. The case `guard_gateway_accuses_with_replaced_key` fails while it sets up, probably because it cannot parse a proof of format 5.
+- Large answers: on 2,400 nodes, a `why` through a hunt of 46 s took 72 s and had a gap at a correct node, "too large to follow". It was not kept. The replay of a fold's sender then scanned raw records, and may be why.
+  The lead that `sim` 47000000816 lacked was mended by reading, since the seed now draws another story. No test pins `is_kept_after_its_cause`, or the order of leads on the screen.
+  Leads behind a liar are followed a hop at a time, in up to 29 round trips.
 - Tests: `overload::a_runaway_rule…` timed out once on half a core. `test_a_node_cut_off_keeps_logging_and_confirms_later` failed 2 of 908 runs, once probably by the loop that ran it. `deploy/absences.rs` and `clocks.rs` have fixed waits.
 - Judges: [the review](runs/review-of-changed-judges-0.5.0.md) lists those that are still weaker than in 0.3.0.
 

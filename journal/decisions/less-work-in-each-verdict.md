@@ -33,4 +33,4 @@ On 2,400 nodes a liar's bit flip turned a planted /28 into a /29 beside it.
 - **A wrong why-not.** The /29 seemed to have a cure of one edit, the cost of a link, so the hidden /28 was left out. That cure then failed its test, and
   the answer had nothing else. The prefix that last had the asked value is now always explained.
 - **A judge that asked too much.** For a `why` that ends with the /29, it wanted the /28's withdrawal as a lead. With that undone the address has the same
-  value, and in no state does it give that value, so it is a [bystander](../../docs/causes.md#why). Such an answer now counts as stopped at a liar.
+  value, and in no state does it give that value, so it is a [bystander](../../docs/causes.md#why). Such an answer now counts as stopped at a liar, if nobody was given that part of the planted prefix.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use inquest_check::answer::{Answer, Burst, Kind, Outcome, Status, Vertex};
 use inquest_check::{FaultKind, Question, Row, Subject};
 use inquest_roster::{COPIES, NodeId, Rosters, Time};
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use super::sighting::Sighting;
@@ -232,7 +233,7 @@ impl Truth {
             |name| self.misleader(name).is_some_and(|it| expected.reached.contains(&it));
         match false_steps.find(|fault| is_reached(&fault.node)) {
             _ if expected.is_a_lead(answer) => Verdict::Lead,
-            _ if expected.is_hidden_by_a_longer_prefix(answer) => Verdict::Stopped,
+            _ if expected.is_hidden_by_a_made_up_prefix(answer) => Verdict::Stopped,
             Some(fault) if answer.complete => Verdict::Wrong(format!(
                 "correct logs lead from {} to the cause, and it is not shown as a lead",
                 fault.node
@@ -332,17 +333,19 @@ impl Expected {
         Ok(())
     }
 
-    /// Whether a `why` about an address ends with a prefix that is longer than the planted one, such as a liar has
-    /// made up. The address has that value whatever became of the planted prefix.
-    fn is_hidden_by_a_longer_prefix(&self, answer: &Answer) -> bool {
-        let length = |text: &str| {
-            let after = text.split_once('/')?.1;
-            after.split(|it: char| !it.is_ascii_digit()).next()?.parse::<u8>().ok()
-        };
+    /// Whether a `why` about an address ends with a part of the planted prefix that nobody was given, so that a liar
+    /// has made it up. The address has that value whatever became of the planted prefix.
+    fn is_hidden_by_a_made_up_prefix(&self, answer: &Answer) -> bool {
+        let prefix_in =
+            |text: &str| text.split(['(', ',', ')']).find_map(|it| it.trim().parse::<IpNet>().ok());
         let root = answer.vertices.iter().find(|it| answer.root.as_ref() == Some(&it.id));
         let held = root.filter(|it| matches!(it.kind, Kind::Appear | Kind::Replace));
-        let held = held.and_then(|it| length(&it.tuple));
-        self.topic.as_deref().and_then(length).zip(held).is_some_and(|(own, held)| held > own)
+        let held = held.and_then(|it| prefix_in(&it.tuple));
+        self.topic.as_deref().and_then(prefix_in).zip(held).is_some_and(|(planted, held)| {
+            planted != held
+                && planted.contains(&held)
+                && self.given.iter().all(|it| prefix_in(&it.tuple) != Some(held))
+        })
     }
 
     /// Whether a burst took an address from the planted prefix to another.

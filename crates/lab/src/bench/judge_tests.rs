@@ -101,6 +101,28 @@ fn a_liar_beside_the_trail_does_not_excuse_a_missing_cause() {
 }
 
 #[test]
+fn only_a_made_up_part_of_the_planted_prefix_excuses_a_missing_lead() {
+    let ending_with = |held: &str| {
+        let demand = |it: &mut Expected| {
+            let tuple = "originate(240.0.0.8/29)".into();
+            it.given = Arc::new([Mark { tuple, ..it.any_root_cause[0].clone() }].into());
+            (it.topic, it.reached) = (Some("240.0.0.0/28".into()), Arc::new(vec![NodeId(2)]));
+        };
+        let spoil = |answer: &mut Answer| {
+            let root = &mut answer.vertices[0];
+            (root.kind, root.tuple) = (Kind::Replace, format!("route({held}, r-2, 1, [r-0, r-2])"));
+            answer.root_causes.clear();
+            answer.faults.push(Accusation { on_trigger_path: true, ..accused("r-2") });
+        };
+        judged_by(Subject::Event { node: NodeId(0), position: 0 }, demand, spoil).0
+    };
+    assert_eq!(ending_with("240.0.0.0/29"), Verdict::Stopped);
+    for held in ["240.0.0.0/28", "240.0.0.8/29", "241.0.0.0/29", "240.0.0.0/27"] {
+        assert!(matches!(ending_with(held), Verdict::Wrong(it) if it.contains("lead")), "{held}");
+    }
+}
+
+#[test]
 fn no_running_node_may_be_listed_as_cut_off() {
     let listing = |node: &str| judged(|answer| answer.cut_off.push(node.into())).0;
     assert!(matches!(listing("r-3"), Verdict::Wrong(_)));

@@ -312,22 +312,30 @@ impl Bench {
         Ok(inputs)
     }
 
-    /// A liar is not reached after all if its next hop in `routes` really routes through a liar, as
-    /// when a false offer has drawn it. Then no correct log has the news on its way there.
+    /// A liar is not reached after all if its next hop in `routes`, and every other correct peer that the change
+    /// reaches, really routes through a liar, as when a false offer has drawn them. Then no correct log has the news
+    /// on its way there.
     async fn confirm_reach(&self, plot: &mut Plot, routes: &Routes) {
-        let faithful = self.truth.carriers();
+        let (faithful, neighbours) = (self.truth.carriers(), self.lab.plan.topology.neighbours());
         let misleads = |node: NodeId| faithful.binary_search(&node).is_err();
-        let upstream = |liar: NodeId| {
+        let tellers = |&liar: &NodeId| {
             let route = routes[liar.index()].as_ref().filter(|_| misleads(liar))?;
-            Some(node_id(route.next_hop))
+            let peers = neighbours[liar.index()].iter().map(|&(peer, _)| node_id(peer));
+            let peers = peers.filter(|peer| !misleads(*peer) && plot.reached.contains(peer));
+            Some((liar, Vec::from_iter(peers.chain([node_id(route.next_hop)]))))
         };
-        let hops = plot.reached.iter().filter_map(|&node| upstream(node));
-        let wanted: BTreeMap<_, _> = hops.map(|hop| (hop, vec![plot.prefix])).collect();
+        let mut liars: BTreeMap<_, _> = plot.reached.iter().filter_map(tellers).collect();
+        let wanted = liars.values().flatten().map(|&peer| (peer, vec![plot.prefix])).collect();
         let replies = self.routes_held(wanted).await;
-        plot.reached.retain(|&node| {
-            let held = upstream(node).and_then(|hop| replies.get(&hop)?.1.get(&plot.prefix));
-            !held.is_some_and(|route| route.path.iter().any(|&hop| misleads(node_id(hop))))
-        });
+        let is_drawn = |peer: &NodeId| {
+            let held = replies.get(peer).and_then(|reply| reply.1.get(&plot.prefix));
+            held.is_some_and(|route| route.path.iter().any(|&hop| misleads(node_id(hop))))
+        };
+        liars.retain(|_, tellers| tellers.iter().all(is_drawn));
+        if !liars.is_empty() {
+            eprintln!("no correct log brings news of {} to {} liars", plot.prefix, liars.len());
+        }
+        plot.reached.retain(|node| !liars.contains_key(node));
     }
 
     /// Draws the nodes to be asked, liars included, from all that the change touches.
