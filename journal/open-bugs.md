@@ -43,6 +43,9 @@
   Its boundary is module privacy and not a crate, the files that implement `Prover` have about 5,900 lines, and its CPU cost has not been measured.
 - Older saved answers: six true ones of 0.4.0 that were confirmed are now `REVISED`, while twelve that were not now pass. `crates/check/tests/lies/older/refused.txt` lists them, with 23 of 0.5.0.
   The notes on an older answer's absences, sends, resets and effects are its saver's word. In the 23 of `unrefuted.txt`, so is a wrong cause.
+- The notaries' log of notes: on 2,400 overloaded nodes, several notaries still lacked a volume after five minutes, although no question had a gap. [One cause](decisions/one-log-of-the-fleets-notes.md#wrong-guesses) is mended, and the run was not repeated.
+  Liars that withhold their notes make each routing question read their logs. Day 29 was never written, so its cost and the disk for 30 days are extrapolated.
+  A leader of 10,000 nodes needs over 80% of a core by extrapolation. A former guest could wait for a seal for good, and no test covers that fix.
 - Routers: a path that lost the selection upstream has the outcome `filtered`.
   Edits of route maps are always marked. [The runs](runs/new-incidents-on-real-daemons.md#what-is-left) have the rest.
 - Defaults: a gateway without a token answers a relay of its own user that adds no header, if that listens on a Unix socket or forks for each connection ([why](decisions/who-may-read.md)).

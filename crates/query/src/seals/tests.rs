@@ -53,7 +53,10 @@ impl Script {
             }
             (Request::Status, _) => Response::Status(Box::default()),
             (Request::Sealing, _) => {
-                Response::Sealing(Sealing { halt: self.halt.clone(), ..Sealing::default() }.into())
+                let seen = self.seal.as_ref().map(|it| it.excerpt(NodeId(0)).into());
+                Response::Sealing(
+                    Sealing { halt: self.halt.clone(), seen, ..Sealing::default() }.into(),
+                )
             }
             (Request::Faults { .. }, _) => Response::Faults { evidence: Vec::new(), total: 0 },
             _ => Response::Refused(Refusal::Busy),
@@ -150,6 +153,21 @@ async fn status_says_to_recover_when_every_notary_is_empty() {
     assert!(fleet.needs_recovery.is_some() && !fleet.faults_complete);
     assert_eq!((fleet.seal_height, fleet.table_height), (5, Some(0)));
     assert_eq!(fleet.horizon_state, HorizonState::Stale);
+}
+
+/// Every seal is old, as in an overloaded fleet. One notary that has gone on may be a liar.
+#[tokio::test]
+async fn status_does_not_say_to_recover_for_a_notary_that_is_only_behind() {
+    for (ahead, needs_recovery) in [(6, false), (1, true)] {
+        let mut stage = Stage::new(7).await;
+        let (notaries, halt) =
+            (stage.notaries(), Some(Halt::AwaitsTable { height: 5, time: Time(9) }));
+        stage.start(&notaries[..ahead], &Script::having(&stage.seal(8, Time(3_009))));
+        stage
+            .start(&notaries[ahead..], &Script { halt, ..Script::having(&stage.seal(4, Time(8))) });
+        let fleet = stage.asker().status().await.unwrap();
+        assert_eq!(fleet.needs_recovery.is_some(), needs_recovery, "{:?}", fleet.needs_recovery);
+    }
 }
 
 #[tokio::test]
