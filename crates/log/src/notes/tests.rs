@@ -52,7 +52,7 @@ impl Writing {
                 tables,
                 keep_ms: 20_000,
                 max_bytes: REPORT_BYTES / 4,
-                checkpoints_versions: true,
+                checkpoints_versions: false,
                 edit: None,
             },
             heads: Vec::new(),

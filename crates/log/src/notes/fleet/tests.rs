@@ -40,8 +40,10 @@ enum Report {
 impl Fleet {
     fn new(seed: u64, nodes: u64) -> Self {
         let (time, horizon) = (Time(0), Time(0));
+        let mut logs = Vec::from_iter((0..nodes).map(|node| Writing::new(100 * seed + node)));
+        logs.iter_mut().for_each(|log| log.plan.checkpoints_versions = true);
         Self {
-            logs: (0..nodes).map(|node| Writing::new(100 * seed + node)).collect(),
+            logs,
             rows: BTreeMap::new(),
             round: Round { height: 0, time, elapsed_ms: 1_000, horizon, limits: LIMITS },
             builder: Builder::new(horizon),
