@@ -9,6 +9,8 @@
 | seeds | what breaks |
 |---|---|
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
+| `sim` 47000001161, and the `effects` of 5600411 | A liar's send was verified, and later faulty with no new fault. The cause is [mended](decisions/cut-offs.md) and has a staged test. Format 5 changes the first run, and the second was never reproduced. |
+| Not measured | The median saved answer and a cold command on 2,400 nodes, since seals are abridged. The history check `only_the_silent_are_cut_off` has met only doctored records. |
 | `lab bench cost --nodes 200 --rate 10 --window-s 30 --seed 3`, kept with `--incidents` and asked again with `--qps 10 --seconds 12` | A complete `why` about a cost rise ends at the liar `r-5`, and lacks the cause as a lead, although correct logs reach it. Untraced. At about `0ede1285`, the same commands gave 120 answers and none wrong. |
 | `sim` 47000000762 | `effects` of a link's new cost omits a send that cites it, and shows a renewal that does. The old cost, given in the same tick, would have led to that send too, so the judge is probably too strict. |
 | `sim` 47000001085 | It took over 120 s on a busy host. Not rerun. |

@@ -18,7 +18,7 @@ pub const ANSWER_VERSION: u32 = 1;
 /// The note of a lead, in place of its author.
 pub const ONLY_NOTED: &str = "its log could not be read, so only its node's sealed notes show it";
 /// Only the node that served a page can be caught at these.
-pub const OFFENCES_IN_SERVING: [&str; 2] = ["false-reply", "damage"];
+const OFFENCES_IN_SERVING: [&str; 2] = ["false-reply", "damage"];
 /// The digest hashes vertices in runs of this many, which cores can share.
 const DIGEST_RUN: usize = 2048;
 

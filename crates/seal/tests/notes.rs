@@ -128,10 +128,7 @@ fn a_notary_that_passes_on_heads_without_notes_keeps_none_out_and_unseats_no_lea
         fleet.machine(liar).lie = Some(Lie::LeavesOutNotes);
         for _ in 0..30 {
             fleet.run(1_000);
-            // Any node can leave out its own.
-            let mut others =
-                fleet.promises.latest().table.rows().filter(|it| it.head.signer != liar);
-            assert!(fleet.leader() == leader && others.all(is_in_step), "seed {seed}");
+            assert!(fleet.leader() == leader && all_are_in_step(&fleet), "seed {seed}");
         }
     }
 }

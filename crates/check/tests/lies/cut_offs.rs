@@ -169,12 +169,12 @@ fn a_step_in_a_session_with_a_cut_off_node_has_a_gap() {
 
 #[test]
 fn no_race_beside_a_dead_node_changes_a_complete_answer() {
-    assert!(compare_races(0..20, true) > 100);
+    assert!(compare_races(0..40, true) > 200);
 }
 
 #[test]
 fn no_race_beside_a_node_that_plays_dead_changes_a_complete_answer() {
-    assert!(compare_races((0..20).chain([413, 428, 585, 1293, 1405, 1797]), false) > 40);
+    assert!(compare_races((0..40).chain([413, 428, 585, 1293, 1405, 1797]), false) > 80);
 }
 
 /// Gives the number of first answers that were complete.

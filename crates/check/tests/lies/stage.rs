@@ -585,9 +585,13 @@ impl Stage {
     /// Every answer must also check offline, without the asker's caches.
     pub fn finish(&self, mut walk: Walk) -> (Walk, Verdict) {
         let verdict = walk.run(|source, request| self.reply(source, request));
-        let fresh = Arc::new(Cluster::new(self.cluster.rosters().clone()).unwrap());
-        let offline = walk.proof().abridged().check(&fresh).unwrap().answer;
-        assert_eq!(Answer { stats: verdict.answer.stats, ..offline }, verdict.answer);
+        let whole = walk.proof();
+        let abridged = Some(whole.clone().abridged()).filter(|it| it.seal != whole.seal);
+        for proof in abridged.into_iter().chain([whole]) {
+            let fresh = Cluster::new(self.cluster.rosters().clone()).unwrap();
+            let offline = proof.check(&fresh).unwrap().answer;
+            assert_eq!(Answer { stats: verdict.answer.stats, ..offline }, verdict.answer);
+        }
         (walk, verdict)
     }
 

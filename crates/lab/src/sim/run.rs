@@ -78,6 +78,28 @@ pub(super) fn run_asking_about_windows(seed: u64) -> Report {
     play(seed, None, |run| run.ask_about_windows(&mut seeded(seed, "windows", 0)))
 }
 
+/// Beside each complete answer that names a liar, judges one under another seal that `doctor` has changed.
+#[cfg(test)]
+pub(super) fn run_doctoring(
+    seed: u64,
+    lie: Kind,
+    doctor: fn(&mut inquest_check::Answer),
+) -> Report {
+    play(seed, Some(lie), |run| {
+        run.ask_about_lies(&mut seeded(seed, "aimed questions", 0));
+        let seal = run.seal().expect("there is a seal");
+        let doctored = |Asked { number, question, verdict, .. }: &Asked| {
+            let (mut answer, evidence) = (verdict.answer.clone(), verdict.evidence.clone());
+            (answer.complete && answer.names_a_liar()).then(|| doctor(&mut answer))?;
+            let verdict = inquest_check::Verdict { answer, evidence };
+            let mut asked = Asked::new(*number, question, &seal, verdict);
+            asked.sealed.values_mut().take(1).for_each(|end| *end -= 1);
+            Some(asked)
+        };
+        run.asked.extend(Vec::from_iter(run.asked.iter().filter_map(doctored)));
+    })
+}
+
 /// Asks why a route is missing, over short windows in which it changed somewhere.
 #[cfg(test)]
 pub(super) fn run_asking_why_not(seed: u64, count: usize) -> Report {

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use inquest_check::answer::{Accusation, OFFENCES_IN_SERVING, Status, Vertex};
+use inquest_check::answer::{Accusation, Status, Vertex};
 use inquest_check::{Answer, Subject};
 use inquest_roster::NodeId;
 
@@ -12,6 +12,9 @@ use super::falsehoods::{record_of, window_end};
 use super::no_false_green::is_authentic;
 use super::{Case, Finding};
 use crate::sim::asking::Asked;
+
+/// Only the node that served a page can be caught at these.
+const OFFENCES_IN_SERVING: [&str; 2] = ["false-reply", "damage"];
 
 pub(super) fn in_answer(answers: &Answers, Judged { asked, answer, .. }: &Judged) -> Vec<Finding> {
     let first = answers.complete_answer(asked.number).filter(|_| answer.complete);

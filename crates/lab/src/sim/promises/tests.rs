@@ -2,11 +2,14 @@
 
 use std::sync::Mutex;
 
+use inquest_check::answer::Status;
+
 use super::no_silent_gaps::is_of_a_sound_log;
+use crate::lies::Kind;
 use crate::seeded;
 use crate::sim::cuts::Cuts;
 use crate::sim::plan::{Action, Plan, Stop};
-use crate::sim::run::{run_asking_why_not, run_showing};
+use crate::sim::run::{run_asking_why_not, run_doctoring, run_showing};
 use crate::sim::{losses, on_every_core, setup};
 
 /// The seeds have 40 nodes.
@@ -15,6 +18,19 @@ fn an_absence_on_a_path_through_a_large_fleet_holds_for_the_whole_window() {
     for seed in [9_100_000_010, 6_600_000_014] {
         assert_eq!(run_asking_why_not(seed, 120).violations, []);
     }
+}
+
+#[test]
+fn a_second_fault_that_no_seal_has_added_excuses_no_other_status() {
+    let report = run_doctoring(1_000_000_017, Kind::Equivocate, |answer| {
+        let mut second = answer.faults[0].clone();
+        second.statements.push("it did so again".to_owned());
+        answer.faults.push(second);
+        let verified = answer.vertices.iter_mut().filter(|it| it.status == Status::Verified);
+        verified.take(1).for_each(|it| it.status = Status::Faulty);
+    });
+    let kinds = Vec::from_iter(report.violations.iter().map(|it| &*it.kind));
+    assert!(kinds.contains(&"has another status in an earlier complete answer"), "{kinds:?}");
 }
 
 #[test]
