@@ -13,9 +13,6 @@ use crate::verdict::graph::{Graph, Prover};
 impl<'w> Graph<'w> {
     /// A blank prover, if this whole graph must be built again.
     pub fn with_needed_ends(&mut self) -> Option<Prover<'w>> {
-        if self.cut_offs.is_wary {
-            return None;
-        }
         let (needed, to) = (self.needed_ends(), self.question.scope.to);
         let closed = |node| self.seal.row(node).map(|row| row.head.body.closed);
         let has_more = needed.iter().any(|&node| closed(node) > self.cut_off_since(node));
@@ -24,10 +21,12 @@ impl<'w> Graph<'w> {
                 && needed.contains(&gap.node)
                 && closed(gap.node) >= Some(to)
         };
-        let open = self.gaps.iter().filter(|gap| gap.retry() && !is_filled(gap));
+        let all = self.gaps.iter().chain(&self.cut_offs.inherited);
+        let open =
+            all.filter(|gap| gap.retry() && gap.reason != GapReason::CutOff && !is_filled(gap));
         let open = open.map(|gap| Gap { under: None, ..gap.clone() }).collect_vec();
         self.cut_offs.needed.extend(&needed);
-        let is_doubted = !(needed.is_empty() && open.is_empty());
+        let is_doubted = !(self.cut_offs.is_wary || needed.is_empty() && open.is_empty());
         (has_more || is_doubted && !self.cut_offs.spared.is_empty()).then(|| {
             let mut blank = self.blank();
             blank.cut_offs.is_wary = !open.is_empty();
