@@ -83,8 +83,8 @@
 - Tests: `overload::a_runaway_rule…` timed out once on half a core. `test_a_node_cut_off_keeps_logging_and_confirms_later` failed 2 of 908 runs, once probably by the loop that ran it. `deploy/absences.rs` and `clocks.rs` have fixed waits.
 - The judges of causes accept more than in 0.5.0, and no doctored answer tests any of these:
   - For `why-not`, a cause that mattered before a deadline stands for the clock, and the deadline is read from the answer's note.
-  - For `why`, a needed change later in the round, over a tick after the last that moved the value, need only be a vertex.
-  - On observed tables, `why --from` may name an untested change that lifted any ban that was read. 8101886 passes partly by that.
+  - For `why`, a needed change later in the round, over a tick after the last that moved the value and after the key's last record, need only be a vertex.
+  - On observed tables, `why --from` may name an untested change without which a ban that was read would have stayed then. 8101886 passes partly by that.
 - The test of `--trust-tail` moved from sequence 810655 to 810656, since the first no longer gave the pinned result once clusters drew format 5. Its present result is not pinned.
 - `why-not` of a value that stood only because a liar dropped a better offer names the filter that ended it, but first shows a cure of three edits where one would do. Only `lab bench cost --nodes 100 --rate 30 --seed 1` has shown it.
 - Judges: [the review](runs/review-of-changed-judges-0.5.0.md) lists those that are still weaker than in 0.3.0.

@@ -172,9 +172,14 @@ impl Story {
         let led = self.run.reach(own, |it| it.trigger.into_iter().chain(it.due_by));
         // No rule says whether what keeps a ban away now would have ended it too, so that is a fair guess.
         let lifts = read.iter().copied().filter(|&it| changes[it].value.is_none());
-        let lifted_by = self.run.reach(lifts, |it| it.trigger);
+        let has_lifted = |it: usize, lift: usize| {
+            let until = self.writes[..=changes[lift].write].iter().enumerate();
+            let others = until.filter(|(write, _)| *write != changes[it].write).map(|it| it.1);
+            self.run.reach([lift], |it| it.trigger).contains(&it)
+                && Run::of(&self.system, others).value(&changes[lift].cell).is_some()
+        };
         let is_marked_lift = |it: usize| {
-            lifted_by.contains(&it)
+            lifts.clone().any(|lift| has_lifted(it, lift))
                 && answer
                     .vertices
                     .iter()

@@ -114,7 +114,9 @@ impl Hearing<'_> {
         let last = (last..span.end).rfind(moved).unwrap_or(last);
         let early = span.start..past.round(last).end;
         // A round can go on for several ticks after the burst has ended.
-        let raced = past.changes[last].time.plus_ms(TICK_MS);
+        let ended = self.played.logged(&self.question.pattern).into_iter().map(|it| it.0);
+        let ended = ended.filter(|&it| past.last_by(it).is_some_and(|at| early.contains(&at)));
+        let raced = ended.fold(past.changes[last].time.plus_ms(TICK_MS), Ord::max);
         let by_then = past.since(raced).start.min(early.end);
         let gives_new = |moment, edits: &[Edit]| self.value(&past.with(moment, edits)) == new;
         let mut undone = Vec::new();
