@@ -38,6 +38,8 @@ struct Contents {
     /// By the last page of each tree.
     recent: BTreeMap<PageRef, Recent>,
     seals: u64,
+    /// The trees of the last proposal. They are kept apart, so that proposals displace no seal's.
+    proposed: Vec<(PageRef, Arc<[Packed]>)>,
     unwritten: BTreeMap<VolumeRef, Volume>,
     written: BTreeSet<VolumeRef>,
 }
@@ -86,6 +88,12 @@ impl FleetShelf {
             |it: &&(u64, usize)| left.checked_sub(it.1).map(|rest| left = rest).is_none();
         let dropped = earlier.iter().rfind(overflows).map_or(0, |it| it.0);
         recent.retain(|_, it| it.used > dropped.max(seals.saturating_sub(EARLIER_SEALS)));
+    }
+
+    /// Serves the head of a proposal until the next one: its seal may reach a reader before this notary.
+    pub fn propose(&self, builder: &Builder) {
+        let trees = builder.pages().map(|(top, pages)| (top, pages.clone())).collect();
+        self.0.contents.write().proposed = trees;
     }
 
     /// Serves it from now on, and leaves it for [`Self::write`].
@@ -192,6 +200,8 @@ impl Pages for Reader<'_> {
             |packed: Packed| Page::unpack(&packed).ok().filter(|it| it.hash() == reference.hash);
         let later = contents.recent.range(PageRef { id, hash: Hash::default() }..);
         let trees = later.take_while(|(top, _)| top.id.block == id.block).map(|(_, it)| &it.pages);
+        let proposed = contents.proposed.iter().filter(|(top, _)| top.id.block == id.block);
+        let trees = trees.chain(proposed.map(|(_, pages)| pages));
         let recent =
             trees.filter_map(|all| all.get(id.index.checked_sub(all[0].id.index)? as usize));
         let first = VolumeRef { height: id.block, time: Time(0), hash: Hash::default() };

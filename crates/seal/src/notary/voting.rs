@@ -185,6 +185,7 @@ impl Notary {
         };
         let valid = expected.is_some_and(fits) && changes.are_signed(&self.rosters);
         if valid {
+            self.out.proposed_log = draft.fleet_log.as_ref().map(|it| it.builder.clone());
             self.height.checked = Some((hash, draft));
         }
         valid
