@@ -8,6 +8,8 @@
 
 | seeds | what breaks |
 |---|---|
+| `lab up --nodes 2400 --rate 20000 --liars 5`, 5802402, at `fa323597` on 160 machines | The correct node `r-1148` was overdue at three looks over five minutes, and cut off in the seal. `r-2326` was overdue at times. Other nodes were for seconds. So 40 of 120 answers were judged wrong. `r-1148` kept resetting its links. Untraced: it may be a starved machine, or the rule that seals a head only with its notes. `COPIES` listed up to 1,568 logs, and 535 after five minutes. |
+| The same at `--rate 100`, 5802401, at `3dc6810a` on 36 machines | The fleet recorded over 1,200 events a node a second with every core busy, and went on so for four minutes after `lab rate 0`. Links kept resetting, and the horizon was up to 60 s behind. Untraced. |
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
 | `sim` 47000001161, and the `effects` of 5600411 | A liar's send was verified, and later faulty with no new fault. The cause is [mended](decisions/cut-offs.md) and has a staged test. Format 5 changes the first run, and the second was never reproduced. |
 | Not measured | The median saved answer and a cold command on 2,400 nodes, since seals are abridged. The history check `only_the_silent_are_cut_off` has met only doctored records. |

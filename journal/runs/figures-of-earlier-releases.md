@@ -177,3 +177,86 @@ overdue after 60 s, with at most 6 copies of a log.
 
 The largest real run is 2,400 nodes. Sealing alone was simulated up to 4,800 (0.1.0), where the leader used 58% of a core. By
 extrapolation it needs a whole core near 8,000 nodes. Thirty days at the full rate have not been run, since one copy of a log would be over 700 GB.
+
+## 0.6.0 beside 0.5.0
+
+The builds took turns on one machine of 32 cores, with `inquest lab bench incident --nodes 300 --rate 100 --window-s 20 --qps 6 --seconds 30 --seed 560110`.
+Testing each cause costs no more than the runs vary, except for a `why-not` about a hung task.
+
+| figure | 0.5.0 | `d1bd0dc7` |
+|---|---|---|
+| p50, ms | 116, 98, 83 | 115, 112, 102 |
+| p99, ms | 2,125, 1,509, 1,833 | 1,249, 1,079, infinite |
+| CPU of gateway and client for a question, ms | 378, 301, 297 | 294, 297, 281 |
+| p50 of a `why-not` about a hung task, ms | 75, 29, 49 | 400, 1,309, 1,055 |
+| verified the cause, % | 96.7, 93.3, 87.8 | 93.9, 85.0, 86.7 |
+| showed it as a lead, % | 3.3, 6.7, 12.2 | 6.1, 15.0, 11.7 |
+| wrong, of 180 | 0, 0, 0 | 0, 0, 2 ([a missing lead](../../docs/known-issues.md#answers)) |
+| partial, % | 51, 36, 36 | 32, 43, 39 |
+| `LIMIT`, % | 1.1, 0.6, 0.6 | 0, 1.1, 1.1 |
+| with an untested cause, % | | 3.9, 4.4, 2.8 |
+
+## The cost of the fixes in 0.5.0
+
+The builds took turns on one machine of 32 cores ([method, and earlier runs](costs-of-0.5.0.md)). The figures below are of earlier builds.
+In `incident` on 300 nodes at 20 questions a second, the median answer takes about twice as long, and the slowest take five times as long or more. Those are why-nots.
+
+| figure | 0.4.0 | `a59c6cc9` |
+|---|---|---|
+| p50, ms | 69, 84, 63 | 323, 139, 142 |
+| p99, ms | 466, 302, 279 | 4,518, 1,473, 1,678 |
+| CPU of the whole run, s | 1,121, 1,162, 1,154 | 1,310, 1,268, 1,305 |
+| partial, % | 39.5, 32, 45 | 45, 39.5, 38.5 |
+| `LIMIT`, % | 0, 0, 0 | 3, 0, 0.5 |
+| wrong or unanswered | none | none |
+
+On 64 nodes a question takes half as much CPU again. `wide` and `record` show no cost beyond their noise.
+
+| figure | 0.4.0 | `d22b1fee` |
+|---|---|---|
+| `incident` on 64 nodes: p50, ms | 28, 28, 26 | 35, 35, 38 |
+| Its p99, ms | 189, 140, 145 | 172, 185, 199 |
+| Its CPU for a question, in all, ms | 67, 66, 67 | 100, 100, 107 |
+| `wide` on 64 nodes: p50, ms | 1,200, 960, 796 | 924, 1,079, 922 |
+| `record` on 8 nodes: CPU, µs an event | 9.3, 9.4, 8.7 | 8.9, 9.1, 9.0 |
+
+## Small questions
+
+`lab bench incident` asks about withdrawals, cut links, dead nodes and stuck jobs, through a gateway. Its client keeps the seal and the fleet's notes between questions.
+On one machine of 32 cores, the builds took turns, with windows of 20 s ([report](costs-of-0.4.0.md)). At 1 a second a run has 20 questions, and the p99 is the worst.
+
+| fleet | asked | build | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 200 nodes, 100 events a second | 1 a second | 0.3.0 | 1,285, 782, 1,205 | 2,246, 9,705, 4,752 |
+| | 1 a second | `473c1e88` | 44, 65, 65 | 118, 570, 134 |
+| | 50 a second | `473c1e88` | 33, 37, 31 | 199, 423, 169 |
+| | Cold commands, no gateway | `473c1e88` | 107, 112, 93 | 250, 291, 184 |
+| | 50 a second, `--overlaps` | `ec5d89d7` | 74 | 454 |
+| | 50 a second, beside 50 large ones | `ec5d89d7` | 10,985 | 47% refused |
+| 64 nodes, 20,000 events a second | 50 a second | `ec5d89d7` | 32 | 203 |
+
+No answer was wrong. In 0.4.0, small questions beside large ones wait longer in place of being refused. That was not timed.
+Hot prefixes, a dying machine and a silent quarter have [figures only for an older build](harder-incidents.md). Hot prefixes at the full rate took 21 s there.
+
+On 2,400 nodes at the full rate, the fleet had 140 virtual machines of 8 cores, and the gateway and its client one each. The cold commands ran on 200.
+Each row is one run ([report](../decisions/relaying-notes.md)).
+
+| asked | build | questions | p50, s | p99, s | gateway CPU, ms | client CPU, ms | verified, lead, % | partial, `LIMIT`, % |
+|---|---|---|---|---|---|---|---|---|
+| 5 a second | `f768b4b3` | 120 | 0.42 | 2.1 | 301 | 137 | 96.7, 3.3 | 14, 0 |
+| 13 a second | `f768b4b3` | 260 | 0.54 | 3.8 | 240 | 137 | 98.1, 1.5 | 22, 0.4 |
+| Cold commands at four clients | `bf384f1a` | 40 | 0.29 to 1.1 | 1.1 to 1.6 | | 694 to 1,232 | 97.5, 2.5 | 23, 0 |
+
+None of those was wrong either. The client receives about 6 MB a question.
+
+## Against the first working version
+
+The builds took turns on 64 nodes at 2,000 events a second. The second and third runs had a busy host.
+
+| | `b263dfe` | `3e3348cc` | target at 2,400 nodes |
+|---|---|---|---|
+| `everyday`, 10 a second: p50, ms | 195, 568, 174 | 34, 37, 65 | 25 |
+| Its p99, ms | 336, 3,198, 796 | 147, 197, 312 | 250 |
+| Vertices in its median answer | 1,110, 1,136, 1,139 | 68, 85, 60 | |
+| `wide`, the slower of two, s | 4.0, 3.7, 5.0 | 0.76, 0.93, 0.91 | 0.5 |
+| `absent`, the slower of two, s | | 0.05, 0.15, 0.13 | 1 |
