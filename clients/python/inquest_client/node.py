@@ -131,8 +131,9 @@ class Node:
 
     # `urgent` confirms sooner: `lab bench record`, whose writes are urgent, had a median of about
     # 50 ms (docs/figures.md). The gain over a plain batch was not measured;
-    # journal/decisions/confirming-at-the-seal.md says why both wait for the seal. It is off because it closes
-    # a block early, which takes more syncs and disk. Turn it on when someone waits for the write.
+    # journal/decisions/confirming-at-the-seal.md says why both wait for the seal. It is off because
+    # it closes a block early, which takes more syncs and disk. Turn it on when someone waits for
+    # the write.
     def submit(
         self, edits: Iterable[Edit], *, who: str = "", why: str = "", urgent: bool = False
     ) -> Ticket:
