@@ -102,6 +102,11 @@ pub enum RemoteError {
 }
 
 impl Answered {
+    /// Where the wait went, if the question ran here.
+    pub fn spent(&self) -> Option<inquest_query::Spent> {
+        if let Basis::Walked(inquiry) = &self.basis { Some(inquiry.spent) } else { None }
+    }
+
     pub fn proof(&self) -> Proof {
         match &self.basis {
             Basis::Walked(inquiry) => inquiry.proof(),

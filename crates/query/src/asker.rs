@@ -19,6 +19,7 @@ use crate::leads::Leads;
 use crate::pinned::Pinned;
 use crate::seals::Seals;
 use crate::sources::Sources;
+use crate::stopwatch::{Phase, Stopwatch};
 use crate::walking::{Inquiry, Stage, Walker};
 
 /// How long a question about the recent past waits for its seal.
@@ -233,6 +234,8 @@ impl Asker {
         debug!(verb = question.subject.verb(), "began");
         let Inner { pinned, walker, .. } = &*self.0;
         let is_dated = !matches!(question.subject, Subject::Event { .. });
+        let stopwatch = Stopwatch::default();
+        let sealing = stopwatch.during(Phase::Seal);
         let newest =
             if is_dated { self.seal_to_answer(&question).await? } else { self.seal().await? };
         let cluster = file.map_or(self.cluster(), |it| Arc::new(it.drawn_in(&self.cluster())));
@@ -243,7 +246,8 @@ impl Asker {
             newest.clone()
         };
         debug!(height = seal.height(), "sealed");
-        let budget = &mut walker.budgets.open(&question);
+        drop(sealing);
+        let budget = &mut walker.budgets.open(&question, stopwatch);
         let mut inquiry = walker
             .walk(cluster.clone(), &seal, &question, budget, &mut watch, outlet.clone())
             .await;

@@ -29,6 +29,7 @@ pub(crate) use self::time::{Allowance, Deadlines};
 use crate::cpu::CpuTimes;
 use crate::fetch::Fetcher;
 use crate::lane::Lane;
+use crate::stopwatch::Stopwatch;
 use crate::{AskError, Stage};
 
 /// So many tasks at once show that a question is large, before the nodes have done any of them.
@@ -74,8 +75,8 @@ impl Budgets {
     }
 
     /// For a question that begins now.
-    pub fn open(&self, question: &Question) -> Budget<'_> {
-        let (deadlines, lane) = (Deadlines::starting_now(), Lane::starting_now());
+    pub fn open(&self, question: &Question, stopwatch: Stopwatch) -> Budget<'_> {
+        let (deadlines, lane) = (Deadlines::starting_now(), Lane::starting_now(stopwatch));
         if matches!(question.subject, Subject::Find { .. }) {
             lane.set_large();
         }

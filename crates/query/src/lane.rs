@@ -17,6 +17,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use self::in_place::in_place;
+use crate::stopwatch::{Phase, Stopwatch};
 
 const INLINE_ALLOWANCE: Duration = Duration::from_millis(100);
 /// Work on more than this does not run on an async thread.
@@ -63,6 +64,7 @@ struct Used {
     is_large: AtomicBool,
     /// How many of its [`Piece`]s there are.
     pieces: Mutex<usize>,
+    stopwatch: Stopwatch,
 }
 
 /// Work that runs or waits for a core, and gives way to no other.
@@ -131,8 +133,12 @@ impl Drop for Piece<'_> {
 }
 
 impl Lane {
-    pub fn starting_now() -> Self {
-        Self(Arc::new(Used { began: Some(Instant::now()), ..Used::default() }))
+    pub fn starting_now(stopwatch: Stopwatch) -> Self {
+        Self(Arc::new(Used { began: Some(Instant::now()), stopwatch, ..Used::default() }))
+    }
+
+    pub fn stopwatch(&self) -> &Stopwatch {
+        &self.0.stopwatch
     }
 
     /// Whether the nodes should let other questions go first.
@@ -154,8 +160,9 @@ impl Lane {
         work: impl FnOnce(&mut S) -> T + Send + 'static,
     ) -> (S, T) {
         let (lane, used) = (self.clone(), Duration::from_micros(self.0.microseconds.load(Relaxed)));
+        let _queued = self.stopwatch().during(Phase::Queued);
         let run = move || {
-            let started = Instant::now();
+            let (started, _running) = (Instant::now(), lane.stopwatch().during(Phase::Checking));
             let result = work(&mut state);
             lane.0.microseconds.fetch_add(started.elapsed().as_micros() as u64, Relaxed);
             (state, result)

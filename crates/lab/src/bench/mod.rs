@@ -16,6 +16,7 @@ mod offline;
 mod old;
 mod options;
 mod outage;
+mod phases;
 mod plant;
 mod probes;
 mod published;

@@ -268,7 +268,7 @@ impl Asker {
     pub(crate) async fn members(&self, seal: &Certified, scope: Scope) -> Result<Answer, AskError> {
         let scope = Scope { lookback_ms: 0, ..scope };
         let (members, walker) = (Question { subject: Subject::Members, scope }, self.walker());
-        let budget = &mut walker.budgets.open(&members);
+        let budget = &mut walker.budgets.open(&members, <_>::default());
         Ok(walker.walk(self.cluster(), seal, &members, budget, &mut |_| {}, None).await?.answer)
     }
 }

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use crate::fetch::Fetcher;
 use crate::lane::{Lane, Size};
+use crate::stopwatch::Phase;
 
 /// A try that is shorter is worth only a few requests.
 const LONG_TRY: Duration = Duration::from_millis(20);
@@ -36,7 +37,9 @@ impl Tries {
         let waits = self.lane.is_large() && self.longest >= LONG_TRY;
         let (fetcher, runtime, patience) =
             (self.fetcher.clone(), Handle::current(), self.longest / 2);
+        let stopwatch = self.lane.stopwatch().clone();
         let conclude = move |walk: &mut Walk| {
+            let _trying = stopwatch.during(Phase::Verdict);
             let (began, waited) = (Instant::now(), Mutex::new(Duration::ZERO));
             let fetch = |job: Job| {
                 let (asked, left) = (Instant::now(), patience.checked_sub(*waited.lock())?);

@@ -134,7 +134,14 @@ async fn members(
     };
     let cluster = Arc::new(Cluster::new(rosters).unwrap());
     walker
-        .walk(cluster, &seal, &question, &mut walker.budgets.open(&question), &mut |_| {}, None)
+        .walk(
+            cluster,
+            &seal,
+            &question,
+            &mut walker.budgets.open(&question, <_>::default()),
+            &mut |_| {},
+            None,
+        )
         .await
         .unwrap()
         .answer
