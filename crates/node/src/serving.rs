@@ -49,8 +49,8 @@ pub enum Reply {
 pub(crate) fn serve(handler: RequestHandler, seam: Arc<dyn Serving>) {
     let (Inboxes { calls, patient_calls, .. }, handler, seam) =
         (&*handler.inboxes, &handler, &seam);
-    let patient = Crew::new(handler, seam, patient_calls, None);
-    let prompt = Crew::new(handler, seam, calls, Some(&patient));
+    let patient = WorkerPool::new(handler, seam, patient_calls, None);
+    let prompt = WorkerPool::new(handler, seam, calls, Some(&patient));
     thread::scope(|scope| {
         patient.hire(scope, None);
         prompt.hire(scope, None);
@@ -59,17 +59,17 @@ pub(crate) fn serve(handler: RequestHandler, seam: Arc<dyn Serving>) {
 
 /// One thread waits for calls. Whoever takes a call leaves another waiting, so that a short request
 /// runs beside a long one and not after it.
-struct Crew<'a> {
+struct WorkerPool<'a> {
     handler: &'a RequestHandler,
     seam: &'a Arc<dyn Serving>,
     calls: &'a FairQueue<Call>,
     /// Who takes the calls that can wait, unless it is this crew.
-    patient: Option<&'a Crew<'a>>,
+    patient: Option<&'a WorkerPool<'a>>,
     idle: AtomicUsize,
     threads: AtomicUsize,
 }
 
-impl<'a> Crew<'a> {
+impl<'a> WorkerPool<'a> {
     fn new(
         handler: &'a RequestHandler,
         seam: &'a Arc<dyn Serving>,

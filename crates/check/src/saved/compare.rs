@@ -3,11 +3,11 @@
 
 use std::mem::take;
 
+use inquest_sealed::Answer;
+use inquest_sealed::answer::Accusation;
 use rayon::prelude::*;
 
 use super::Rejected;
-use crate::Answer;
-use crate::answer::Accusation;
 
 /// How far an intact file says what its proof gives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,6 +7,8 @@ use std::ops::Deref;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use inquest_roster::{Amendment, Hash, Rosters, decode, encode};
+use inquest_sealed::Cluster;
+use inquest_sealed::answer::ANSWER_VERSION;
 use memchr::{memchr_iter, memchr2, memmem};
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
@@ -14,8 +16,6 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::{CHECKER, Rejected};
-use crate::Cluster;
-use crate::answer::ANSWER_VERSION;
 
 const HASHED_AS: &str = "saved file";
 /// The last field is within this many bytes of the end.

@@ -7,15 +7,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inquest_log::Packed;
 use inquest_log::notes::{NoteShelf, NotesPage};
+use inquest_proof::Verifier;
 use inquest_roster::{NodeId, decode, encode};
+use inquest_sealed::notes::{Chains, FleetPages, Span};
 use itertools::Itertools;
 use rayon::prelude::*;
 use serde::{Serialize, Serializer};
 
 use super::proof::{FLEET_NOTES, NOTES, NOTES_LEFT_OUT, PACKED_NOTES};
 use super::{Proof, Rejected};
-use crate::notes::{Chains, FleetPages, Span};
-use crate::{Excerpt, Verifier};
+use crate::Excerpt;
 
 /// A proof with more spans than this keeps its pages.
 const MAX_LEFT_OUT: usize = 64;

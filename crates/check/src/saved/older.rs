@@ -6,12 +6,12 @@
 
 use foldhash::{HashMap, HashSet};
 use inquest_roster::Time;
+use inquest_sealed::Answer;
+use inquest_sealed::answer::{Accusation, Gap, Kind, Outcome, Status, Vertex};
 use itertools::Itertools;
 
 use super::Match;
 use super::proof::LACKS_PAGES;
-use crate::Answer;
-use crate::answer::{Accusation, Gap, Kind, Outcome, Status, Vertex};
 
 /// The `LIMIT` lines of releases up to 0.5.0. `{}` stands for one word: a number, a node or a time.
 const LIMITS: &str = include_str!("older/limits.txt");

@@ -7,14 +7,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use inquest_log::Parcel;
+use inquest_lookups::{Finished, Task};
+use inquest_proof::Verifier;
 use inquest_roster::{NodeId, decode, encode};
+use inquest_sealed::meter::MAX_WORK;
+use inquest_sealed::{Certified, Cluster, Meter, Question};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::proof::Unpacked;
 use super::{Proof, Rejected};
-use crate::meter::MAX_WORK;
-use crate::{Certified, Cluster, Finished, Meter, Question, Task, Verifier};
 
 /// Further pages of one log, and tasks that they allow.
 #[derive(Serialize, Deserialize)]

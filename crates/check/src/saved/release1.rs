@@ -4,10 +4,10 @@
 use inquest_log::{Message, Parcel};
 use inquest_roster::{Hash, Position, Signed, Time, decode};
 use inquest_rules::Pattern;
+use inquest_sealed::Evidence;
 use serde::Deserialize;
 
 use super::Excerpt;
-use crate::Evidence;
 
 #[derive(Deserialize)]
 struct OldExcerpt {

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use inquest_sealed::{Answer, Cluster, Question};
+
 use super::{Checked, Content, Match, compare, older};
-use crate::{Answer, Cluster, Question};
 
 /// What an intact file says.
 #[derive(Debug)]

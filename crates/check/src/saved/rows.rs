@@ -1,10 +1,10 @@
 //! The seal's rows in a proof. On 2,400 nodes all of them take 0.5 MB, and an answer reads a tenth.
 
 use inquest_roster::{Rosters, decode, encode};
+use inquest_sealed::{Certified, Seal};
 
 use super::proof::{NOTES, NOTES_LEFT_OUT, OTHER_ROWS, PACKED_NOTES};
 use super::{Proof, Rejected};
-use crate::{Certified, Seal};
 
 impl Proof {
     /// With only the rows of the logs that it has read, if its seal allows that.

@@ -1,6 +1,8 @@
 //! Whoever fetches the pages can leave any of them out, and must get no more than a gap for it.
 
-use inquest_check::{Answer, Cluster, Damaged, Excerpt, Proof, Question, Subject, Verifier};
+use inquest_check::{
+    Answer, Cluster, Conclude, Damaged, Excerpt, Proof, Question, Subject, Verifier,
+};
 use inquest_find::Reply;
 use inquest_log::{Packed, Page, PageSet};
 use inquest_roster::Standing;

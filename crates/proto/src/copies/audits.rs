@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Fetch;
 use crate::auditor::{self, Auditor};
-use arrears::Arrears;
+use arrears::ReplayBacklog;
 pub use draw::DRAW_EVERY;
 use draw::Draws;
 pub use live::Grown;
@@ -41,7 +41,7 @@ pub struct Audits {
     data: Folder,
     max_bytes: usize,
     live: BTreeMap<NodeId, LiveReplay>,
-    arrears: Arrears,
+    arrears: ReplayBacklog,
     draws: Draws,
     /// With the time at which each may start.
     waiting: VecDeque<(Span, Time)>,
@@ -97,7 +97,7 @@ impl Audits {
         Self {
             cluster,
             shelf,
-            arrears: Arrears::load(data.clone()),
+            arrears: ReplayBacklog::load(data.clone()),
             data,
             max_bytes,
             live: BTreeMap::new(),

@@ -24,7 +24,7 @@ use super::{CopyMessage, Holding, MAX_COPIED_BYTES, Offer, Outbox, Resume};
 use backlog::Backlog;
 use candidate::Candidate;
 use challenge::CHALLENGE_EVERY_MS;
-use overload::Brake;
+use overload::SpareLimit;
 use parting::Parting;
 use promise::Promise;
 use reserve::Reserve;
@@ -72,7 +72,7 @@ pub struct Replicator {
     next_review: Option<Time>,
     next_challenge: Time,
     challenges: usize,
-    brake: Brake,
+    brake: SpareLimit,
     began: Time,
     block_limit: usize,
     /// Says which block is too large to copy, if one is.
@@ -110,7 +110,7 @@ impl Replicator {
             next_review: None,
             next_challenge: now.plus_ms(CHALLENGE_EVERY_MS),
             challenges: 0,
-            brake: Brake::default(),
+            brake: SpareLimit::default(),
             began: now,
             block_limit: MAX_COPIED_BYTES,
             oversize: None,

@@ -8,7 +8,7 @@ use inquest_roster::{Incarnation, NodeId, Time};
 use inquest_rules::{Budget, Event, Refused};
 
 use super::room::{CROWDED, Source};
-use super::scribe::Scribe;
+use super::scribe::LogWriter;
 use crate::MAX_WRITE_TUPLES;
 
 /// The most memory that one write or one batch may take: about 8 million events, or a few seconds.
@@ -54,7 +54,7 @@ impl Spent {
     }
 }
 
-impl Scribe {
+impl LogWriter {
     /// Whether the open block must be closed before a large step can fit in it.
     pub fn is_block_crowded(&self) -> bool {
         self.block_bytes() > self.room.block_bytes() / 8

@@ -13,7 +13,7 @@
 use inquest_roster::{NodeId, Time};
 
 use super::room::{CROWDED, Source};
-use super::scribe::Scribe;
+use super::scribe::LogWriter;
 use super::{Moment, Recorder};
 use crate::{LinkMessage, Message, Output};
 
@@ -40,7 +40,7 @@ pub(super) struct Allowance {
 impl Recorder {
     pub(super) fn take_allowance(&mut self, now: Moment, from: NodeId, messages: u64, hops: u8) {
         let until = now.steady.plus_ms(LASTS_MS);
-        let Scribe { allowances, engine, .. } = &mut self.scribe;
+        let LogWriter { allowances, engine, .. } = &mut self.scribe;
         let sends = engine.count_sends(from) as u64;
         if sends == 0 || is_overtaken(messages, sends) {
             allowances.remove(&from);
@@ -76,7 +76,7 @@ impl Recorder {
     }
 }
 
-impl Scribe {
+impl LogWriter {
     /// Call it between steps.
     pub fn drop_overtaken_allowances(&mut self) {
         let sends = |peer| self.engine.count_sends(peer) as u64;

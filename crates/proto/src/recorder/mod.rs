@@ -48,7 +48,7 @@ pub use packing::Aside;
 use rate_limit::TickLimit;
 use renewals::{Spacing, Timeline};
 pub(crate) use restore::Past;
-use scribe::Scribe;
+use scribe::LogWriter;
 use shedding::Halt;
 use writes::Writes;
 
@@ -141,7 +141,7 @@ pub(crate) struct Moment {
 }
 
 pub(crate) struct Recorder {
-    scribe: Scribe,
+    scribe: LogWriter,
     links: BTreeMap<NodeId, Link>,
     writes: Writes,
     tick_limit: TickLimit,

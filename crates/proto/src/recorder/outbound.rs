@@ -6,7 +6,7 @@ use inquest_log::{Batch, Commitment, Entry, Message, Span};
 use inquest_roster::{NodeId, Position, Time};
 
 use super::rate_limit::link_pace_ms;
-use super::scribe::Scribe;
+use super::scribe::LogWriter;
 use super::{Link, Moment, NEVER, Recorder, Spacing};
 use crate::link::{Cut, Envelope, LinkMessage, heartbeat_ms};
 use crate::{Counters, Output, Step};
@@ -163,7 +163,7 @@ impl Recorder {
 
 /// One tick's round of signing and sending.
 struct Post<'a> {
-    scribe: &'a mut Scribe,
+    scribe: &'a mut LogWriter,
     counters: &'a mut Counters,
     now: Time,
     /// The date of the commitments.

@@ -11,7 +11,7 @@ use inquest_rules::{Engine, PREFETCHED_KEYS, Tuple};
 
 use super::packing::Aside;
 use super::resume::RecentPast;
-use super::scribe::Scribe;
+use super::scribe::LogWriter;
 use super::writes::{given, note_of};
 use super::{CatchUp, Identity, Limits, Link, Moment, Recorder, TickLimit, Writes};
 use crate::link::Sender;
@@ -129,7 +129,7 @@ impl Recorder {
             _ => None,
         };
         let mut recorder = Self {
-            scribe: Scribe::new(identity, state.engine, packer, version),
+            scribe: LogWriter::new(identity, state.engine, packer, version),
             links: state.links,
             writes: Writes::default(),
             tick_limit: TickLimit::default(),

@@ -21,7 +21,7 @@ const KEPT_EVENTS: usize = 8_192;
 /// A record that is not an event takes at most about this much of a block.
 const OTHER_RECORD_BYTES: usize = 160;
 
-pub(super) struct Scribe {
+pub(super) struct LogWriter {
     pub cluster: Arc<Cluster>,
     pub signer: Signer,
     pub conduct: Arc<dyn Conduct>,
@@ -73,7 +73,7 @@ macro_rules! scene {
     };
 }
 
-impl Scribe {
+impl LogWriter {
     pub fn new(author: super::Identity, engine: Engine, packer: Packer, version: u32) -> Self {
         let super::Identity { cluster, signer, conduct, tuning } = author;
         let packer = match tuning.snapshot_floor {

@@ -19,7 +19,7 @@ const STRETCH_MS: u64 = 50;
 const RESTS_PER_STRETCH: u64 = 3;
 const MAX_REST_MS: u64 = 30_000;
 
-pub(super) struct Arrears {
+pub(super) struct ReplayBacklog {
     data: Folder,
     /// For each log, the first block that has yet to be replayed here.
     next: BTreeMap<NodeId, u64>,
@@ -33,7 +33,7 @@ pub(super) struct Arrears {
     rests_until: Time,
 }
 
-impl Arrears {
+impl ReplayBacklog {
     pub fn load(data: Folder) -> Self {
         let next = data.load(FILE).ok().flatten().and_then(|bytes| decode(&bytes).ok());
         let next: BTreeMap<_, _> = next.unwrap_or_default();

@@ -1,0 +1,68 @@
+//! Which root causes have passed their test. `docs/causes.md` says what that is.
+
+use foldhash::HashSet;
+use inquest_proof::Body;
+use inquest_sealed::answer::Basis;
+
+use super::Inquiry;
+
+impl Inquiry<'_, '_> {
+    /// An effect has passed if no link on the way to it is a guess. Each comes after its trigger.
+    pub fn test_effects(&mut self) {
+        let guesses = HashSet::from_iter(self.found.guesses.iter().copied());
+        for at in 0..self.graph.vertices.len() {
+            let is_sure = !guesses.contains(&at)
+                && self.found.bases.get(&at).is_none_or(|it| it.0 != Basis::Possible);
+            let trigger = self.graph.vertices[at].trigger;
+            self.graph.vertices[at].tested =
+                is_sure && trigger.is_none_or(|it| self.graph.vertices[it].tested);
+        }
+    }
+
+    /// Beside a gap, what keeps a tuple away or holds it up may be over, if its feed has been blind since. And a change
+    /// that was undone may have left no trace.
+    fn doubt_obstacles(&mut self) {
+        let is_absence = |it: usize| matches!(self.graph.vertices[it].body, Body::Absence);
+        if self.graph.gaps.is_empty() || !self.graph.root.is_some_and(is_absence) {
+            return;
+        }
+        for at in self.found.causes.clone() {
+            let is_undone = self.was_undone(at, self.scope.to) == Some(true);
+            self.found.failed.extend(is_undone.then_some(at));
+        }
+        let vertices = self.graph.vertices.iter().enumerate();
+        let states = vertices.filter(|it| matches!(it.1.body, Body::Absence));
+        let edges = states.flat_map(|(at, it)| it.next.iter().map(move |&next| (at, next)));
+        for (at, next) in Vec::from_iter(edges) {
+            let (Some(obstacle), to) = (self.observation(next), self.scope.to) else { continue };
+            let doubts =
+                self.quietly(|this| this.rely_on([obstacle], (obstacle.node, &[]), to, None)).1;
+            self.found.unproven.extend((!doubts.is_empty()).then_some((at, next)));
+        }
+    }
+
+    /// A cause has passed if it needs no cause itself, and if links that are no guesses lead to it.
+    pub fn test_causes(&mut self) {
+        self.doubt_obstacles();
+        let found = &self.found;
+        let guesses = HashSet::from_iter(found.guesses.iter().copied());
+        let starts = self.graph.starts.iter().filter(|it| !found.passing.contains(it));
+        let mut open = Vec::from_iter(self.graph.root.iter().chain(starts).copied());
+        let mut reached = HashSet::from_iter(open.iter().copied());
+        while let Some(at) = open.pop() {
+            let next = self.graph.vertices[at].next.iter().filter(|_| !guesses.contains(&at));
+            let next = next.filter(|&&next| !found.unproven.contains(&(at, next)));
+            open.extend(next.filter(|&&it| reached.insert(it)));
+        }
+        let is_open = |at: &usize| match found.bases.get(at).map(|it| it.0) {
+            Some(Basis::Unexplained) => found.outlived.iter().all(|it| it.0 != *at),
+            // An origin is a cause, whatever set it off.
+            Some(Basis::Unprompted) => !self.expects_trigger(found.bases[at].1),
+            Some(Basis::Possible | Basis::Unknown) => true,
+            _ => found.failed.contains(at),
+        };
+        for at in Vec::from_iter(reached.into_iter().filter(|at| !is_open(at))) {
+            self.graph.vertices[at].tested = true;
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! The notes in the notaries' log. It is their only source for the times that it covers, but for the nodes
+//! that it says it lacks. So no complete answer depends on who served what.
+
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use inquest_log::notes::fleet::{Fact, Lag, Lookup, Topic};
+use inquest_lookups::{LogQuery, Task};
+use inquest_roster::{NodeId, Time};
+use inquest_rules::TableId;
+use inquest_sealed::notes::{Either, FleetNotes, FleetPages, NotesQuery, Reading};
+use itertools::Itertools;
+use parking_lot::Mutex;
+
+use crate::gaps::GapReason;
+use crate::prover::Prover;
+
+/// No node has this number. A task for it loses the try, and is not run.
+const NOTARIES: NodeId = NodeId(u16::MAX);
+const WITHHELD: &str = "neither it nor another notary served the fleet's notes of that time";
+
+/// One question's lookups.
+#[derive(Default)]
+pub struct Lookups {
+    /// Fetched for it, or in its proof.
+    pub pages: FleetPages,
+    /// Whether those are all that it may read.
+    pub is_offline: bool,
+    read: Mutex<HashMap<Lookup, Arc<Reading>>>,
+    lacking: Mutex<HashSet<Lookup>>,
+    /// What these still lack is a gap.
+    asked: Mutex<HashSet<Lookup>>,
+}
+
+/// Why the log gives nothing. The nodes' own chains are then read.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Unfiled {
+    Earlier,
+    /// Call [`Prover::notes_withheld`].
+    Withheld,
+}
+
+type Filed<T> = Option<Result<T, Unfiled>>;
+
+impl Lookups {
+    /// Those that tries have lacked pages for. The next try does without what has not come by then.
+    pub fn take_lacking(&self) -> Vec<Lookup> {
+        let lacking = Vec::from_iter(self.lacking.lock().drain());
+        self.asked.lock().extend(lacking.iter().cloned());
+        lacking
+    }
+
+    pub fn readings(&self) -> Vec<Arc<Reading>> {
+        self.read.lock().values().cloned().collect()
+    }
+
+    /// Leaves out what only stands for a lookup.
+    pub fn tasks_among(mut wanted: Vec<(NodeId, Task)>) -> Vec<(NodeId, Task)> {
+        wanted.retain(|(node, _)| *node != NOTARIES);
+        wanted
+    }
+}
+
+impl Prover<'_> {
+    /// None while a page or a finding is wanted, as for all below.
+    pub(super) fn filed_notes(&mut self, query: &NotesQuery) -> Filed<Arc<FleetNotes>> {
+        let [notes, lacks] = match self.look_up(query.topics(), [query.from, query.to])? {
+            Ok(found) => found,
+            Err(unfiled) => return Some(Err(unfiled)),
+        };
+        let is_frozen = |it: &Lag| it.is_frozen && self.noted_until(it.node) <= it.after;
+        let (frozen, lagging): (Vec<_>, Vec<_>) = lacks.lags().into_iter().partition(is_frozen);
+        let back =
+            self.back_since_cut_off().filter(|&node| frozen.iter().all(|it| it.node != node));
+        let mut in_logs = Vec::from_iter(lagging.iter().map(|it| it.node).chain(back));
+        in_logs.extend(lacks.falling_short(query, self.rules));
+        let pick = |apart: &[NodeId]| notes.pick(query, apart);
+        self.put_together(query, in_logs, Vec::new(), (notes.name_of(query), true), pick).map(Ok)
+    }
+
+    /// In order, the nodes whose notes say that they may have sent a receiver something in a table.
+    pub(crate) fn filed_senders(
+        &mut self,
+        (receiver, table): (NodeId, TableId),
+        times: [Time; 2],
+    ) -> Filed<Vec<NodeId>> {
+        Some(self.look_up([vec![Topic::Sent(receiver)]], times)?.map(|[marks]| {
+            let has_sent = |fact: &Fact| matches!(fact, Fact::Sent(_, tables) if tables.has(table));
+            let senders = marks.throughout().filter(|it| has_sent(&it.fact));
+            senders.map(|it| it.node).sorted_unstable().dedup().collect()
+        }))
+    }
+
+    /// In order, the nodes whose notes it lacks for some of a period.
+    pub(crate) fn unfiled_nodes(&mut self, times: [Time; 2]) -> Filed<Vec<NodeId>> {
+        Some(self.look_up([vec![Topic::Lags]], times)?.map(|[lags]| self.lagging(&lags)))
+    }
+
+    /// By node, the roster versions of the blocks that cover a time.
+    pub(super) fn filed_versions(&mut self, time: Time) -> Filed<Vec<(NodeId, u32)>> {
+        Some(self.look_up([vec![Topic::Lags, Topic::Versions]], [time; 2])?.map(|[found]| {
+            let lagging = self.lagging(&found);
+            let versions = found.standing().filter_map(|it| match it.fact {
+                Fact::Version(version) => Some((it.node, version)),
+                _ => None,
+            });
+            versions.filter(|it| lagging.binary_search(&it.0).is_err()).collect()
+        }))
+    }
+
+    /// A liar's own chain may differ from what it gave the notaries, so an answer from that is partial.
+    pub(crate) fn notes_withheld(&mut self) {
+        let notary = self.cluster.rosters().duties().notaries()[0];
+        self.gap(notary, self.root, GapReason::Unserved(Some(WITHHELD.to_owned())));
+    }
+
+    /// In order, the nodes whose own logs must tell. One that is still silent has nothing to add.
+    fn lagging(&self, found: &Reading) -> Vec<NodeId> {
+        let end = |node| self.seal.row(node).map(|row| row.head.body.closed);
+        let lags =
+            found.lags().into_iter().filter(|it| !it.is_frozen || end(it.node) > Some(it.after));
+        lags.map(|it| it.node).dedup().collect()
+    }
+
+    fn look_up<const N: usize>(
+        &mut self,
+        topics: [Vec<Topic>; N],
+        [from, to]: [Time; 2],
+    ) -> Filed<[Arc<Reading>; N]> {
+        let Some(head) = self.seal.fleet_notes() else { return Some(Err(Unfiled::Earlier)) };
+        let all = topics.map(|topics| self.read_filed(Lookup { head, topics, from, to }));
+        let all: Result<Vec<_>, _> =
+            all.into_iter().collect::<Option<Vec<_>>>()?.into_iter().collect();
+        Some(all.map(|all| std::array::from_fn(|at| all[at].clone())))
+    }
+
+    fn read_filed(&mut self, lookup: Lookup) -> Filed<Arc<Reading>> {
+        let (own, cluster) = (&self.verifier.notes.lookups, self.cluster);
+        let known = own.read.lock().get(&lookup).cloned();
+        let read = || match own.is_offline {
+            true => Reading::of(&lookup, &own.pages, cluster.memo(), |it| own.pages.has_all(it)),
+            false => {
+                let pages = Either(&own.pages, cluster.fleet_pages());
+                Reading::of(&lookup, &pages, cluster.memo(), |_| true)
+            }
+        };
+        match known.map_or_else(|| read().map(Arc::new), Ok) {
+            Ok(found) => {
+                own.read.lock().entry(lookup).or_insert_with(|| found.clone());
+                Some(Some(found).filter(|it| it.is_covered).ok_or(Unfiled::Earlier))
+            }
+            Err(_) if own.is_offline || own.asked.lock().contains(&lookup) => {
+                Some(Err(Unfiled::Withheld))
+            }
+            Err(_) => {
+                own.lacking.lock().insert(lookup);
+                self.wanted.push((NOTARIES, Task::Query(LogQuery::Notes(Box::default()))));
+                None
+            }
+        }
+    }
+}

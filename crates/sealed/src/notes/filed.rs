@@ -1,0 +1,205 @@
+//! What the notaries' log of the fleet's notes says about some topics in a period.
+//!
+//! That is a snapshot and the changes since. A snapshot lasts for a minute or more, so questions share it
+//! decoded, and each decodes only the changes.
+
+mod guesses;
+mod pages;
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use inquest_log::notes::Dated;
+use inquest_log::notes::fleet::{Fact, Filed, Found, Lag, Lookup, Topic};
+use inquest_log::{Key, Page, PageRef, Pages, Read, Touched};
+use inquest_roster::{Hash, NodeId, Position, Time};
+use inquest_rules::Program;
+use itertools::{EitherOrBoth, Itertools};
+
+pub use self::guesses::Guesses;
+pub use self::pages::{Either, FleetFetch, FleetPages};
+use super::selection::Selection;
+use super::{FleetNotes, Note, Noted, NotesQuery};
+use crate::Memo;
+
+#[derive(Debug)]
+pub struct Reading {
+    /// False if the log began too late. It then has no entries.
+    pub is_covered: bool,
+    snapshot: Arc<Snapshot>,
+    /// By node and position: the last change of each of its topics up to the period's start.
+    recent: Vec<Filed>,
+    /// Those of the period, by topic, node and time.
+    later: Vec<Filed>,
+    /// All that it has read, but for those of the snapshot.
+    pages: Vec<Arc<Page>>,
+}
+
+#[derive(Debug, Default)]
+struct Snapshot {
+    /// Of its tree and its topics.
+    name: Hash,
+    /// By node and position.
+    entries: Vec<Filed>,
+    /// In order: those of the notes that a query lists in another way once they are old.
+    eventful: Vec<Time>,
+    pages: Vec<Arc<Page>>,
+}
+
+impl NotesQuery {
+    /// The topics that have its notes, and those that say whose notes they lack.
+    pub fn topics(&self) -> [Vec<Topic>; 2] {
+        let inputs = self.plain_keys().map(|it| Topic::Inputs(Key::from_slice(it.prefix())));
+        [inputs.unique().chain([Topic::Sessions]).collect(), vec![Topic::Lags, Topic::Plans]]
+    }
+}
+
+impl Reading {
+    /// A snapshot is taken from the `memo` if it `has` all of that one's pages.
+    pub fn of(
+        lookup: &Lookup,
+        pages: &dyn Pages,
+        memo: &Memo,
+        has: impl Fn(&[Arc<Page>]) -> bool,
+    ) -> Read<Self> {
+        let touched = Touched::new(pages);
+        let trees = lookup.trees(&touched)?;
+        let top = trees.as_ref().and_then(|it| it.snapshot);
+        let snapshot =
+            top.map(|top| Snapshot::shared(lookup, top, pages, memo, has)).transpose()?;
+        let changes = trees.as_ref().map(|it| lookup.entries(&it.changes, &touched)).transpose()?;
+        let (mut recent, later): (Vec<_>, _) =
+            changes.into_iter().flatten().partition(|it| it.at <= lookup.from);
+        recent.reverse();
+        recent.dedup_by(|one, other| is_beside(one, other));
+        recent.sort_by_key(place);
+        let (is_covered, snapshot) = (trees.is_some(), snapshot.unwrap_or_default());
+        Ok(Self { is_covered, snapshot, recent, later, pages: touched.pages() })
+    }
+
+    /// They are its proof.
+    pub fn pages(&self) -> impl Iterator<Item = &Arc<Page>> {
+        self.pages.iter().chain(&self.snapshot.pages)
+    }
+
+    /// By node and position: the last entry of each topic up to the period's start.
+    pub fn standing(&self) -> impl Iterator<Item = &Filed> {
+        let [old, new] = [&self.snapshot.entries, &self.recent]
+            .map(|all| all.chunk_by(|one, other| one.node == other.node));
+        let nodes = old.merge_join_by(new, |old, new| old[0].node.cmp(&new[0].node));
+        nodes.map(EitherOrBoth::or_default).flat_map(|(old, new): (&[Filed], &[Filed])| {
+            let topics = foldhash::HashSet::from_iter(new.iter().map(|it| &it.topic));
+            let kept =
+                old.iter().filter(move |it| topics.is_empty() || !topics.contains(&it.topic));
+            kept.merge_by(new, |one, other| place(one) <= place(other))
+        })
+    }
+
+    /// All that held at some time in the period.
+    pub fn throughout(&self) -> impl Iterator<Item = &Filed> {
+        self.standing().chain(&self.later)
+    }
+
+    /// Those that overlap the period.
+    pub fn lags(&self) -> Vec<Lag> {
+        let is_lag = |it: &&Filed| matches!(it.fact, Fact::Lag { .. } | Fact::CaughtUp);
+        let standing = self.standing().filter(|it| matches!(it.fact, Fact::Lag { .. }));
+        let later = self.later.iter().filter(is_lag).cloned().collect();
+        Found { standing: standing.cloned().collect(), later }.lags()
+    }
+
+    /// The nodes that do not note all that the query asks for, or not as far back.
+    pub fn falling_short(&self, query: &NotesQuery, program: &Program) -> Vec<NodeId> {
+        let (is_beyond, mut last) = (query.is_beyond(program), None);
+        let first_plans = self.throughout().filter_map(|it| match &it.fact {
+            Fact::Plan(tables) => Some((it.node, tables)),
+            _ => None,
+        });
+        let mut seen = Vec::new();
+        let short = first_plans.filter(|&(node, tables)| {
+            seen.resize(seen.len().max(node.index() + 1), false);
+            let known = last.filter(|&(it, _)| Arc::ptr_eq(it, tables));
+            last = known.or_else(|| Some((tables, is_beyond(tables))));
+            !std::mem::replace(&mut seen[node.index()], true) && last.is_some_and(|it| it.1)
+        });
+        short.map(|(node, _)| node).collect()
+    }
+
+    /// With a query's keys, this tells what [`Self::pick`] gives for it.
+    pub fn name_of(&self, query: &NotesQuery) -> Hash {
+        let is_old = |note: &Dated| note.time <= query.since;
+        let old = self.snapshot.eventful.partition_point(|&time| time <= query.since);
+        let [recent, later] = [&self.recent, &self.later].map(|all| {
+            let notes = all.iter().map(|it| (it, note_in(it)));
+            notes
+                .map(|(it, note)| (it.node, &it.topic, it.at, note, note.map(is_old)))
+                .collect_vec()
+        });
+        Hash::of_value("filed notes", &(self.snapshot.name, old, recent, later))
+    }
+
+    /// What a query asks for, of all nodes but those in `apart`, which are in order.
+    pub fn pick(&self, query: &NotesQuery, apart: &[NodeId]) -> FleetNotes {
+        let (selection, mut resets) = (Selection::new(query), HashMap::default());
+        let earlier = Vec::with_capacity(self.snapshot.entries.len() + self.recent.len());
+        let mut fleet = FleetNotes { earlier, ..FleetNotes::default() };
+        let changes = self.later.iter().filter(|it| it.change().is_some());
+        for filed in self.standing().chain(changes) {
+            let (node, Some(&Dated { position, time, ref what })) = (filed.node, note_in(filed))
+            else {
+                continue;
+            };
+            let previous = match *what {
+                Note::Reset { peer, .. } | Note::Opened { peer } => {
+                    resets.insert((node, peer), time)
+                }
+                Note::Input { .. } => None,
+            };
+            // Only a liar's note is dated after it began to hold.
+            if time <= filed.at
+                && selection.has(what, time, previous.unwrap_or_default())
+                && apart.binary_search(&node).is_err()
+            {
+                selection.add(Noted { node, position, time, what: what.clone() }, &mut fleet);
+            }
+        }
+        fleet
+    }
+}
+
+impl Snapshot {
+    fn shared(
+        lookup: &Lookup,
+        top: PageRef,
+        pages: &dyn Pages,
+        memo: &Memo,
+        has: impl Fn(&[Arc<Page>]) -> bool,
+    ) -> Read<Arc<Self>> {
+        let name = Hash::of_value("snapshot of notes", &(top, &lookup.topics));
+        if let Some(known) = memo.get::<Self>(name).filter(|it| has(&it.pages)) {
+            return Ok(known);
+        }
+        let touched = Touched::new(pages);
+        let mut entries = lookup.entries(&[top], &touched)?;
+        entries.sort_by_cached_key(place);
+        let is_plain =
+            |it: &&Dated| matches!(it.what, Note::Input { present: true, before: None, .. });
+        let eventful = entries.iter().filter_map(note_in).filter(|it| !is_plain(it));
+        let eventful = eventful.map(|it| it.time).sorted_unstable().collect();
+        let pages = touched.pages();
+        let bytes = size_of_val(&entries[..]) + pages.iter().map(|it| it.weight()).sum::<usize>();
+        Ok(memo.keep(name, Self { name, entries, eventful, pages }, bytes))
+    }
+}
+
+fn note_in(filed: &Filed) -> Option<&Dated> {
+    if let Fact::Note(note) = &filed.fact { Some(note) } else { None }
+}
+
+fn place(filed: &Filed) -> (NodeId, Option<Position>) {
+    (filed.node, note_in(filed).map(|it| it.position))
+}
+
+fn is_beside(one: &Filed, other: &Filed) -> bool {
+    one.node == other.node && one.topic == other.topic
+}
