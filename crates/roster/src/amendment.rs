@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::era::Recovery;
 use crate::{
-    Cut, Era, Format, Hash, LeftBranch, Member, NodeId, Operator, Roster, Signature, Signed, Time,
-    Timing,
+    Archive, Cut, Era, Format, Hash, LeftBranch, Member, NodeId, Operator, Roster, Signature,
+    Signed, Time, Timing,
 };
 
 /// How far the logs were sealed of nodes that a version takes out, or lets back in. For one that it
@@ -55,6 +55,9 @@ pub(crate) struct Notes {
     /// By ascending node. They follow those, from the fifth format on.
     #[serde(skip)]
     pub cuts: Vec<Cut>,
+    /// It follows those, in a version that has one.
+    #[serde(skip)]
+    pub archive: Option<Archive>,
 }
 
 /// Without notes, it is encoded as in release 0.2.0.
@@ -69,6 +72,7 @@ enum Rest {
     Notes(Option<String>, Notes),
     Branches(Option<String>, Notes, Vec<LeftBranch>),
     Cuts(Option<String>, Notes, Vec<LeftBranch>, Vec<Cut>),
+    Archive(Option<String>, Notes, Vec<LeftBranch>, Vec<Cut>, Archive),
 }
 
 impl Notes {
@@ -83,7 +87,7 @@ impl Notes {
     /// The earliest format that has a place for them.
     pub fn format(&self) -> Format {
         match self {
-            Self { cuts, .. } if !cuts.is_empty() => Format::Fifth,
+            Self { cuts, archive, .. } if !cuts.is_empty() || archive.is_some() => Format::Fifth,
             Self { branches, .. } if !branches.is_empty() => Format::Fourth,
             Self { recovery: Some(_), .. } => Format::Third,
             Self { racks, .. } if !racks.is_empty() => Format::Third,
@@ -129,7 +133,14 @@ impl From<Amendment> for Wire {
             Format::Second => Rest::LogEnds(changes.program, notes.log_ends),
             Format::Third => Rest::Notes(changes.program, notes),
             Format::Fourth => Rest::Branches(changes.program, notes.clone(), notes.branches),
-            Format::Fifth => Rest::Cuts(changes.program, notes.clone(), notes.branches, notes.cuts),
+            Format::Fifth => match notes.clone() {
+                Notes { branches, cuts, archive: None, .. } => {
+                    Rest::Cuts(changes.program, notes, branches, cuts)
+                }
+                Notes { branches, cuts, archive: Some(archive), .. } => {
+                    Rest::Archive(changes.program, notes, branches, cuts, archive)
+                }
+            },
         };
         Self(changes.nodes, changes.operators, rest, changes.timing, signature)
     }
@@ -145,6 +156,9 @@ impl From<Wire> for Amendment {
             Rest::Branches(program, notes, branches) => (program, Notes { branches, ..notes }),
             Rest::Cuts(program, notes, branches, cuts) => {
                 (program, Notes { branches, cuts, ..notes })
+            }
+            Rest::Archive(program, notes, branches, cuts, archive) => {
+                (program, Notes { branches, cuts, archive: Some(archive), ..notes })
             }
         };
         Self { changes: Changes { nodes, operators, program, timing }, notes, signature }

@@ -1,5 +1,6 @@
 //! Every version of the roster, chained from one root key.
 
+mod archive;
 mod content;
 mod eras;
 mod file;
@@ -10,6 +11,7 @@ mod stranded;
 use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};
 
+pub use self::archive::Archive;
 use crate::amendment::{Changes, Notes};
 use crate::genuine::Genuine;
 use crate::{
@@ -50,6 +52,8 @@ struct Version {
     notes: Notes,
     /// See [`Rosters::era_of`].
     era: u32,
+    /// The last version that names an archive, or 0.
+    archived: u32,
     format: Format,
     signature: Signature,
     /// Covers the root key and every version up to this one.
@@ -380,9 +384,20 @@ impl Rosters {
         let shared = changes.as_ref().zip(last).map(|(it, last)| it.applied_to(&last.roster));
         let (roster, duties) = (shared.unwrap_or(roster), OnceLock::new());
         let era = if notes.era().is_some() { version } else { last.map_or(0, |last| last.era) };
+        let archived = notes.archive.as_ref().map_or(last.map_or(0, |it| it.archived), |_| version);
         let racks = self.racks_after(&notes);
-        let version =
-            Version { roster, changes, notes, era, format, signature, fingerprint, racks, duties };
+        let version = Version {
+            roster,
+            changes,
+            notes,
+            era,
+            archived,
+            format,
+            signature,
+            fingerprint,
+            racks,
+            duties,
+        };
         Arc::make_mut(&mut self.versions).push(Arc::new(version));
         Ok(())
     }

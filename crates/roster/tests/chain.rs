@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use inquest_roster::{
-    COPIES, Cut, Doubt, Era, Format, Hash, Incarnation, LeftBranch, Member, NodeId, PublicKey,
-    Roster, Rosters, SecretKey, Signer, Standing, Statement, Time, Timing,
+    Archive, COPIES, Cut, Doubt, Era, Format, Hash, Incarnation, LeftBranch, Member, NodeId,
+    PublicKey, Roster, Rosters, SecretKey, Signer, Standing, Statement, Time, Timing,
 };
 
 #[derive(serde::Serialize)]
@@ -323,4 +323,25 @@ fn a_position_belongs_to_the_last_era_that_has_cut_its_branch_before_it() {
     let eras = |version| [99, 100, 150, 400].map(|it| copy.era_of_position(version, node, it));
     assert_eq!([0, 1, 3, 4].map(eras), [[0; 4], [0, 1, 1, 1], [0, 0, 2, 2], [0, 0, 2, 4]]);
     assert_eq!(copy.era_of_position(4, NodeId(0), 400), 0);
+}
+
+#[test]
+fn an_archive_is_signed_travels_with_its_version_and_lasts_until_another_is_named() {
+    let archive = |url: &str| Archive { url: url.into(), hot_ms: 7 };
+    assert!(founded(Format::Third, 0..4).archiving(&root(), archive("s3://a")).is_err());
+    let first = founded(Format::Fifth, 0..4);
+    let named = first.archiving(&root(), archive("s3://a")).unwrap();
+    let later = named.extended(&root(), next(&named, |it| it.timing.hold_ms += 1)).unwrap();
+    assert_eq!((first.archive(), later.archive()), (None, Some(&archive("s3://a"))));
+
+    let sent = inquest_roster::encode(&later.page_after(0));
+    let received = first.amended(&inquest_roster::decode::<Vec<_>>(&sent).unwrap()).unwrap();
+    let offered = first.next_from(&named.signed_bytes(1).unwrap(), *named.signature(1).unwrap());
+    let offered = first.amended(&[offered.unwrap()]).unwrap();
+    for chain in [received, offered, Rosters::from_json(&later.to_json()).unwrap()] {
+        assert_eq!(chain.archive(), later.archive());
+    }
+    assert!(Rosters::from_json(&later.to_json().replace("s3://a", "s3://b")).is_err());
+    let moved = later.archiving(&root(), archive("s3://b")).unwrap();
+    assert_eq!(moved.archive(), Some(&archive("s3://b")));
 }

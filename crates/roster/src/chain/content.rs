@@ -14,6 +14,7 @@ const FIFTH_FOUNDING: &str = "first roster, format 5";
 const THIRD_CHANGES: &str = "roster changes, format 3";
 const FOURTH_CHANGES: &str = "roster changes, format 4";
 const FIFTH_CHANGES: &str = "roster changes, format 5";
+const CHANGES_AND_ARCHIVE: &str = "roster changes and archive";
 
 impl Rosters {
     pub fn is_signed(&self, fingerprint: &Hash, signature: &Signature) -> bool {
@@ -46,6 +47,9 @@ impl Rosters {
         } else if let Some(bytes) = of_kind(FIFTH_CHANGES) {
             let (previous, changes, notes, branches, cuts) = decode(bytes).ok()?;
             (previous, changes, Notes { branches, cuts, ..notes })
+        } else if let Some(bytes) = of_kind(CHANGES_AND_ARCHIVE) {
+            let (previous, changes, notes, branches, cuts, archive) = decode(bytes).ok()?;
+            (previous, changes, Notes { branches, cuts, archive: Some(archive), ..notes })
         } else {
             let (previous, changes, log_ends): (_, Option<Changes>, _) =
                 decode(of_kind(CHANGES_AND_ENDS)?).ok()?;
@@ -74,7 +78,11 @@ impl Rosters {
                 (FOURTH_CHANGES, encode(&(previous, changes, notes, &notes.branches)))
             }
             (Format::Fifth, Some(changes)) => {
-                (FIFTH_CHANGES, encode(&(previous, changes, notes, &notes.branches, &notes.cuts)))
+                let content = encode(&(previous, changes, notes, &notes.branches, &notes.cuts));
+                match &notes.archive {
+                    None => (FIFTH_CHANGES, content),
+                    Some(archive) => (CHANGES_AND_ARCHIVE, [content, encode(archive)].concat()),
+                }
             }
             _ if !log_ends.is_empty() => (CHANGES_AND_ENDS, encode(&(previous, changes, log_ends))),
             (Format::First, _) => (WHOLE, encode(&(self.root, previous, next))),

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Format, RosterError, Rosters};
+use super::{Archive, Format, RosterError, Rosters};
 use crate::amendment::{Changes, Notes};
 use crate::era::Recovery;
 use crate::{Cut, LeftBranch, LogEnds, NodeId, PublicKey, Roster, Signature};
@@ -40,6 +40,8 @@ struct Entry {
     branches: Vec<LeftBranch>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     cuts: Vec<Cut>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    archive: Option<Archive>,
     #[serde(with = "hex")]
     signature: Vec<u8>,
 }
@@ -54,15 +56,25 @@ impl Rosters {
         let file: File = serde_json::from_str(text)?;
         let mut chain = Self::empty(file.root);
         for (number, entry) in (0..).zip(file.versions) {
-            let Entry { roster, changes, log_ends, recovery, racks, branches, cuts, signature } =
-                entry;
+            let Entry {
+                roster,
+                changes,
+                log_ends,
+                recovery,
+                racks,
+                branches,
+                cuts,
+                archive,
+                signature,
+            } = entry;
             let roster = match (roster, changes, chain.versions.last()) {
                 (Some(roster), None, _) => roster,
                 (None, Some(changes), Some(last)) => changes.applied_to(&last.roster),
                 _ => return Err(RosterError::Unsigned(number)),
             };
             let signature = Signature::from_bytes(&signature).unwrap_or_default();
-            chain.push(roster, Notes { log_ends, recovery, racks, branches, cuts }, signature)?;
+            let notes = Notes { log_ends, recovery, racks, branches, cuts, archive };
+            chain.push(roster, notes, signature)?;
         }
         if chain.versions.is_empty() {
             return Err(RosterError::Unsigned(0));
@@ -83,6 +95,7 @@ impl Rosters {
                 racks: version.notes.racks.clone(),
                 branches: version.notes.branches.clone(),
                 cuts: version.notes.cuts.clone(),
+                archive: version.notes.archive.clone(),
                 signature: version.signature.as_bytes().to_vec(),
             }
         });
