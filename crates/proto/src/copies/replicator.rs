@@ -166,6 +166,22 @@ impl Replicator {
         self.tally(Candidate::counts)
     }
 
+    /// How far each enlisted witness is, for the operator.
+    pub fn describe_witnesses(&self) -> String {
+        let describe = |it: &Candidate| {
+            let name = self.rosters.latest().name(it.node);
+            match it.held() {
+                _ if !it.counts() && !it.lags() => format!("{name} is silent"),
+                0 => format!("{name} lacks recent blocks"),
+                held => {
+                    format!("{name} is {} blocks behind", self.head.blocks.saturating_sub(held))
+                }
+            }
+        };
+        Vec::from_iter(self.candidates.iter().filter(|it| it.is_enlisted()).map(describe))
+            .join(", ")
+    }
+
     /// Those of them that hold the whole log.
     pub fn whole_copies(&self) -> Vec<NodeId> {
         let is_whole = |it: &&Candidate| it.is_settled() && it.held() >= self.sealed.blocks;

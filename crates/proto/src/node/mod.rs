@@ -10,6 +10,7 @@
 
 mod abandoned;
 mod boot;
+mod lateness;
 mod life;
 mod losses;
 mod notary;

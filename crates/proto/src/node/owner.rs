@@ -15,6 +15,7 @@ use inquest_rules::TableId;
 use inquest_seal::{Reporter, ReporterOutput};
 use inquest_store::{Folder, LogStore};
 
+use super::lateness::{Lateness, Stages};
 use super::life::Life;
 use super::losses::lost_writes;
 use super::{Credentials, RETRY_MS};
@@ -68,6 +69,7 @@ pub(super) struct Owner {
     unfit_version: Option<u32>,
     /// Who has let a node whose reset does not fit start again from its inputs alone.
     fresh_start: Option<Author>,
+    lateness: Lateness,
     next_status: Time,
     /// What the last status said of blocks and phase.
     last_status: (Phase, u64),
@@ -191,6 +193,7 @@ impl Owner {
             is_stopping: false,
             unfit_version: None,
             fresh_start: None,
+            lateness: Lateness::default(),
             next_status: Time(0),
             last_status: (Phase::CatchingUp, 0),
             reporter_outputs: Vec::new(),
@@ -583,6 +586,17 @@ impl Owner {
             }
             Stage::Writing(life) => {
                 life.describe(&mut status);
+                let replicator = &life.keeper.replicator;
+                if let Some(copied) = replicator.copied().filter(|_| phase == Phase::Recording) {
+                    let stages = Stages {
+                        now: time,
+                        closed: life.recorder.head().closed,
+                        copied: copied.head.body.closed,
+                        sealed: self.sealed_head().closed,
+                        horizon: status.horizon,
+                    };
+                    self.lateness.review(now.steady, stages, || replicator.describe_witnesses());
+                }
                 if self.is_rolled_back() {
                     status.waiting_for = Some(ROLLBACK.into());
                 }

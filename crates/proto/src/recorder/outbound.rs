@@ -25,7 +25,11 @@ impl Recorder {
         let (timing, live_keys) = (self.timing(), self.scribe.engine.live_keys());
         let mut reopening = Vec::new();
         for (&peer, link) in &mut self.links {
-            link.sender.review(now.steady, &timing, self.scribe.engine.has_sends(peer), live_keys);
+            let stands = self.scribe.engine.has_sends(peer);
+            if let Some(reason) = link.sender.review(now.steady, &timing, stands, live_keys) {
+                let peer = self.scribe.cluster.roster().name(peer);
+                tracing::info!("the link to {peer} is given up, since {reason}");
+            }
             if !self.scribe.cluster.roster().is_active(peer) {
                 link.sender.give_up();
             }
