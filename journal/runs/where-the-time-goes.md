@@ -5,3 +5,57 @@
 Where does the wait of an `incident` question go at the full size, and how far is it from what the hardware allows?
 One machine holds 1,000 nodes at a low rate, or 100 at a high one, and has no network. The last run at the full size was 20 times slower than either, and did not show why.
 The smallest cluster that carries the full rate has about 160 machines of 8 cores.
+
+## How it is measured
+
+`lab up --nodes 2400 --rate 20000 --liars 5`, and `lab bench incident` through a gateway, with four nodes dead. The gateway and the client have a machine each.
+All machines are virtual, with 8 cores. Their traffic goes through tunnels that use those cores, and processors differ by up to a factor of two between machines and runs.
+
+- A [stopwatch](../../crates/query/src/stopwatch.rs) gives each moment of a question to one phase. Computing comes before waiting, so the phases add up to the wait.
+- A typical question is the mean of the middle fifth by wait. "90%" is the mean of those from 85 to 95%, and "slowest" of the last 1%.
+- Machines are sampled from `/proc` every 4 s, and profiled with `perf`.
+
+**The limit** is a sum of three parts. The counts of trips, bytes and CPU are estimates for one check, from the records that it must read in real answers of this fleet.
+
+| | a changed route | a withdrawal |
+|---|---|---|
+| Round trips that must follow each other, at 5 ms through the gateway (the fastest 1% of replies) | 4: 20 ms | 5: 25 ms |
+| Bytes, at the 300 MB/s that one core's tunnel carries (from 0.36 cores at 105 MB/s) | 2 MB: 7 ms | 3.7 MB: 12 ms |
+| CPU to hash, decode and replay those, on 8 cores | 30 ms: 4 ms | 90 ms: 11 ms |
+| limit | **31 ms** | **48 ms** |
+
+## Before: `6918a969`, 160 machines
+
+Seed 5803201, 50 questions at 2 a second. It took 255 core-hours.
+
+| ms | typical | 90% | slowest 1% |
+|---|---|---|---|
+| **wait** | **4,488** | **40,334** | **111,933** |
+| limit | 31 | 48 | 48 |
+| computing: the verdict | 1,096 | 16,683 | 65,625 |
+| computing: checking pages | 456 | 1,962 | 2,563 |
+| waiting for one of the asker's threads | 293 | 748 | 501 |
+| waiting for the first nine tenths of a wave's logs | 1,998 | 7,777 | 9,177 |
+| waiting for its last tenth | 577 | 1,402 | 552 |
+| waiting for the seal, notes and evidence | 59 | 302 | 239 |
+| other, such as waiting for memory | 5 | 11,458 | 33,271 |
+| logs, MB, round trips | 335, 8.4, 16 | 558, 42, 176 | 471, 81, 512 |
+
+Two more questions were refused for want of memory. With an idle asker, half of the replies came within 25 ms, 90% within 76 and 99% within 218.
+
+| % of the cores, in the first 30 s | product and tunnel | kernel | waiting for a disk | taken by the host | idle | sent, MB/s |
+|---|---|---|---|---|---|---|
+| client | 39 | 18 | 0 | 15 | 28 | 1 (44 received) |
+| gateway | 5 | 13 | 0 | 13 | 69 | 45 (61 received) |
+| median machine of the fleet | 52 | 17 | 1 | 8 | 15 | 25 |
+
+A tenth of the fleet's machines were under 3% idle. On the median one, replays took 2.6 cores, recording 1.3, the network thread 0.5 and serving questions 0.02. Its disk was 26% busy.
+
+**Why the last were last.**
+
+- **More work.** Those that were kept are `why`s whose window held a long hunt or many link resets. Each new page began the verdict again, hundreds of times, and each verdict ran its trials over the whole fleet. Trials were 46% of the client's samples.
+- **Slow machines made that work.** Hubs on saturated machines fell seconds behind and reset their links, so a hunt lasted 70 s. The benchmark judged 46 of 50 answers wrong: 33 listed such a hub as cut off, 10 showed a route that its resets had changed, and 3 were refused or ran out of time.
+- **Waiting for others.** A wave waits for its slowest log, about 100 ms. The nodes' serving and network threads waited longer for a core than they ran.
+- **New memory.** The first touch of a page costs 9 to 16 µs on these machines, and the client grew to 7.5 GB. Zeroing was 18% of its samples.
+
+So the asker had too much to do in the tail, and in the middle it mostly waited for too many waves.
