@@ -1,5 +1,7 @@
 //! The graph of a saved answer, as a draft for the kernel. Nothing is searched, and nothing in it is trusted.
 
+mod causes;
+
 use foldhash::HashMap;
 use inquest_lookups::{
     Finding, LogQuery, Observation, ObservedQuery, Task, TrailFinding, TrailQuery, WhyNotFinding,
@@ -7,19 +9,21 @@ use inquest_lookups::{
 };
 use inquest_proof::{Body, Draft, Id, Link};
 use inquest_roster::{NodeId, Position, Time};
+use inquest_rules::Pattern;
 use inquest_sealed::answer::{self, Kind, Status, parse_event_id};
 use inquest_sealed::observed::AFTER_MS;
 use inquest_sealed::view::message_out;
 use inquest_sealed::{Answer, Subject};
 use itertools::Itertools;
 
+pub(crate) use self::causes::Claimed;
 use crate::graph::Graph;
 
 /// The vertices that could be read, by the file's ids.
 type Places<'a> = HashMap<&'a str, usize>;
 
 impl<'w> Graph<'w> {
-    pub fn draft_from(&mut self, saved: &Answer) -> Draft {
+    pub fn draft_from(&mut self, saved: &Answer) -> Claimed {
         let places = self.add_claimed(saved);
         self.root = saved.root.as_deref().and_then(|id| places.get(id).copied());
         // These are about vertices, and not about the question.
@@ -29,7 +33,7 @@ impl<'w> Graph<'w> {
             self.list();
         }
         if !self.wanted.is_empty() {
-            return Draft::default();
+            return Claimed::default();
         }
         for (claimed, at) in
             saved.vertices.iter().filter_map(|it| Some((it, *places.get(&*it.id)?)))
@@ -64,8 +68,7 @@ impl<'w> Graph<'w> {
                 self.replay_absent(at, None);
             } else if let Id::Absent(node, keys) = self.vertices[at].id.clone()
                 && !self.is_about_observations()
-                && let Some(Err(_)) =
-                    self.find(node, &Task::Query(LogQuery::absence(&keys, draft.stood)))
+                && self.lacks_grounds(node, &keys, draft.stood)
             {
                 self.check_absent_at_end(at, draft.stood);
             }
@@ -77,7 +80,21 @@ impl<'w> Graph<'w> {
         self.trace(&draft.dead_ends);
         self.check_directories_once();
         self.gaps.extract_if(earlier.., |gap| gap.lacks_pages()).for_each(drop);
-        draft
+        let bursts = saved.bursts.iter().flatten().chain(&saved.net_change);
+        let causes = saved.root_causes.iter().chain(bursts.flat_map(|it| &it.causes)).unique();
+        let causes = causes.filter_map(|it| places.get(&**it).copied()).collect();
+        Claimed { draft, causes, outcome: saved.outcome, bystanders: Vec::new() }
+    }
+
+    /// Whether the proof lacks a page of the lookups that could stand in for the replay of an absence.
+    fn lacks_grounds(&mut self, node: NodeId, keys: &Pattern, stood: Option<Time>) -> bool {
+        let mut read = |node, keys| self.find(node, &Task::Query(LogQuery::absence(keys, stood)));
+        match read(node, keys) {
+            Some(Ok(Finding::Absence(it))) => {
+                it.senders.iter().any(|(peer, sent)| matches!(read(*peer, sent), Some(Err(_))))
+            }
+            other => matches!(other, Some(Err(_))),
+        }
     }
 
     fn add_claimed<'a>(&mut self, saved: &'a Answer) -> Places<'a> {
@@ -209,12 +226,17 @@ impl<'w> Graph<'w> {
             _ => self.vertices[at].before,
         };
         self.vertices[at].before = own.or(listed).filter(|_| claimed.before.is_some());
-        let task = claimed
-            .live
-            .and(self.step_at(at))
-            .map(|_| Task::Query(LogQuery::Effects { position }))?;
-        let Ok(Finding::Effects(effects)) = self.find(node, &task)? else { return None };
-        self.vertices[at].live = Some(effects.live);
+        let event = claimed.live.and(self.step_at(at))?.record.entry.event()?;
+        self.vertices[at].live =
+            match self.find(node, &Task::Query(LogQuery::Effects { position }))? {
+                Ok(Finding::Effects(effects)) => Some(effects.live),
+                _ => {
+                    let keys = self.cluster.latest_program().pattern_of_key(event.tuple.key())?;
+                    let found = self.find(node, &Task::Query(LogQuery::state(&keys)))?;
+                    let Ok(Finding::State(state)) = found else { return None };
+                    state.held.is_empty().then_some(false)
+                }
+            };
         Some(())
     }
 

@@ -11,6 +11,9 @@ use crate::graph::Graph;
 impl Graph<'_> {
     /// What the search has found, beside the vertices and their edges.
     pub fn draft(&self) -> Draft {
+        if let Some(claimed) = &self.claimed {
+            return claimed.draft.clone();
+        }
         let trails = &self.trails;
         let is_undelivered = |at: &usize| trails.undelivered.iter().any(|it| it.1 == *at);
         let (undelivered, mut starts): (Vec<_>, Vec<_>) =
@@ -47,10 +50,7 @@ impl Graph<'_> {
     }
 
     pub fn demand_connection(&mut self) {
-        let (draft, mut checked) = (
-            self.claimed.clone().unwrap_or_else(|| self.draft()),
-            std::mem::take(&mut self.checked),
-        );
+        let (draft, mut checked) = (self.draft(), std::mem::take(&mut self.checked));
         let connected = checked.connect(self, &draft);
         self.keep_as_leads(connected);
         checked.doubt_unconnected(self);

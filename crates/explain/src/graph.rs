@@ -2,11 +2,12 @@
 
 use std::ops::{Deref, DerefMut};
 
-use inquest_proof::{Checked, Draft, Prover, Verifier};
+use inquest_proof::{Checked, Prover, Verifier};
 use inquest_roster::Time;
 use inquest_rules::Program;
 
 use crate::absences::{Reason, WhyNot};
+use crate::claims::Claimed;
 use crate::deadlines::Deadlines;
 use crate::differences::{Outcomes, Steps};
 use crate::programs::OtherRules;
@@ -17,7 +18,7 @@ pub(crate) struct Graph<'w> {
     /// What the kernel has made of it, once it is whole.
     pub checked: Checked,
     /// Set if a saved answer has given the draft, in place of a search.
-    pub claimed: Option<Draft>,
+    pub claimed: Option<Claimed>,
     /// What stood in the way in a why-not, nearest to the question first.
     pub obstacles: Vec<(Reason, usize)>,
     pub why_not: WhyNot<'w>,

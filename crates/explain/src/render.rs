@@ -105,8 +105,15 @@ impl Graph<'_> {
             ..Answer::default()
         };
         answer.stats.nodes = self.read.len();
-        let tried = self.checked.tried().iter().filter(|_| self.claimed.is_some());
-        answer.tried = tried.map(|&(near, far)| (ids[near].clone(), ids[far].clone())).collect();
+        if let Some(claimed) = &self.claimed {
+            let named = |all: &[usize]| all.iter().map(|&at| ids[at].clone()).collect();
+            let tried = self.checked.tried().iter();
+            answer.drawn = answer::Drawn {
+                tried: tried.map(|&(near, far)| (ids[near].clone(), ids[far].clone())).collect(),
+                passed: named(&self.vertices.iter().positions(|it| it.tested).collect_vec()),
+                bystanders: named(&claimed.bystanders),
+            };
+        }
         self.render_trails(&mut answer, &ids);
         answer.digest = answer.digest().to_string();
         Verdict {

@@ -141,7 +141,8 @@ fn build<'w>(prover: Prover<'w>, retries: &mut Retries) -> Result<Built<'w>, Vec
     graph.reserve();
     let (draft, observed) = match &graph.cluster.claims {
         Some(saved) => {
-            (graph.draft_from(saved), graph.is_about_observations().then(Default::default))
+            graph.claimed = Some(graph.draft_from(saved));
+            (graph.draft(), graph.is_about_observations().then(Default::default))
         }
         None => {
             let observed = graph.search();
@@ -150,13 +151,14 @@ fn build<'w>(prover: Prover<'w>, retries: &mut Retries) -> Result<Built<'w>, Vec
     };
     graph.checked = graph.check(&draft);
     graph.find_wording();
-    if graph.cluster.claims.is_none() {
+    if let Some(mut claimed) = graph.claimed.take() {
+        graph.test_claimed(&mut claimed);
+        graph.claimed = Some(claimed);
+    } else {
         graph.test_cures();
         if observed.is_none() {
             graph.run_tests();
         }
-    } else {
-        graph.claimed = Some(draft);
     }
     graph.prover.wanted.append(&mut graph.prover.put_aside);
     if !graph.wanted.is_empty() {

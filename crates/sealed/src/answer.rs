@@ -96,9 +96,8 @@ pub struct Answer {
     /// Of the members: those that are out but whose logs reach into the window, and how far their logs count.
     #[serde(skip)]
     pub leavers: Vec<(inquest_roster::NodeId, inquest_roster::Time)>,
-    /// Of a saved answer's graph: the links that only a trial can show in full, each by the ids of its ends.
     #[serde(skip)]
-    pub tried: Vec<(String, String)>,
+    pub drawn: Drawn,
     /// The latest changes in the window, oldest first.
     pub changes: Vec<Change>,
     pub change_count: u64,
@@ -356,6 +355,17 @@ impl Vertex {
     pub fn is_untested(&self) -> bool {
         self.tested == Some(false)
     }
+}
+
+/// What came of the checks and tests of a saved answer's own graph, by the ids of its vertices.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Drawn {
+    /// The links that only a trial can show in full.
+    pub tried: Vec<(String, String)>,
+    /// The causes and effects that have passed their test.
+    pub passed: Vec<String>,
+    /// Those that have failed a test which lacked no page.
+    pub bystanders: Vec<String>,
 }
 
 impl Answer {

@@ -16,8 +16,8 @@ pub enum Match {
     /// An older [`CHECKER`](super::CHECKER) saved it. This one comes to the same conclusions, and has proven
     /// each of its vertices, but would show other ones or put them in another order.
     Redrawn,
-    /// An older checker saved it, and its vertices, links and faults are proven. Its proof lacks pages that today's
-    /// search reads, which could find a liar or a cause further on.
+    /// An older checker saved it. Its vertices, links and faults are proven, and no cause has failed its test. But
+    /// there may be further causes, or a liar beyond its pages.
     Unsearched,
     /// Its own proof does not confirm it, but the cluster has given the same answer again.
     Repeated,
@@ -47,9 +47,16 @@ pub(super) fn answers(
     // What the walk cost is the asker's own word.
     proven.stats = saved.stats;
     // A file of an earlier release does not say which causes were tested.
-    if saved.vertices.iter().all(|it| it.tested.is_none()) {
-        proven.vertices.iter_mut().for_each(|it| it.tested = None);
-        (proven.cure, proven.other_cures) = Default::default();
+    if saved.vertices.iter().all(|it| it.tested.is_none())
+        && saved.cure.is_empty()
+        && saved.other_cures.is_empty()
+    {
+        saved
+            .vertices
+            .iter_mut()
+            .zip(&proven.vertices)
+            .for_each(|(it, new)| it.tested = new.tested);
+        (saved.cure, saved.other_cures) = (proven.cure.clone(), proven.other_cures.clone());
     }
     let Some((_, in_words)) = difference(&mut saved, proven) else {
         // Freeing a large answer takes a while, and nobody need wait for that.

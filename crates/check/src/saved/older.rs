@@ -1,8 +1,9 @@
 //! An answer that an earlier release saved, beside two of today's from the same pages.
 //!
 //! Searches change from one release to the next, and an old proof has only the pages that its own search read.
-//! So the file's graph goes to the kernel as a draft, which proves it with no search. Today's search also runs,
-//! as far as the pages go. Any liar that it finds counts. Its causes count only if it lacked no page.
+//! So the file's graph goes to the kernel as a draft, which proves it with no search, and its causes are put to
+//! today's tests. Today's search also runs, as far as the pages go. Any liar that it finds counts. Its causes
+//! count only if it came to its end.
 
 use foldhash::{HashMap, HashSet};
 use inquest_roster::Time;
@@ -25,7 +26,15 @@ pub(super) fn judge(saved: &Answer, drawn: &Answer, searched: &Answer) -> Match 
         let is_in = |all: &ById| all.get(&*it.id).is_some_and(|new| says_no_more(it, new, saved));
         is_in(&proven) || lacks_pages(drawn) && is_in(&found)
     };
-    let is_searched = !lacks_pages(searched);
+    let is_listed = |gap: &Gap| saved.missing.iter().any(|it| it.node == gap.node);
+    let is_searched =
+        !lacks_pages(searched) && searched.missing.iter().all(|it| !it.retry || is_listed(it));
+    let is_bystander = |id: &String| {
+        own.get(&**id).is_some_and(|it| !it.is_renewal())
+            && found.get(&**id).is_none_or(|it| it.tested.is_none())
+    };
+    let is_alike = causes(saved, &own) == causes(searched, &found)
+        && [saved.outcome, Some(Outcome::Unknown)].contains(&searched.outcome);
     if saved.question != drawn.question || saved.seal != drawn.seal {
         Match::Revised("question")
     } else if own.len() != saved.vertices.len() || !saved.vertices.iter().all(is_proven) {
@@ -38,25 +47,62 @@ pub(super) fn judge(saved: &Answer, drawn: &Answer, searched: &Answer) -> Match 
         Match::Revised("summary")
     } else if !saved.limits.iter().all(|it| is_a_known_limit(it) || searched.limits.contains(it)) {
         Match::Revised("limits")
+    } else if drawn.drawn.bystanders.iter().any(is_bystander) {
+        Match::Revised("causes, of which one made no difference")
     } else if !is_searched {
         Match::Unsearched
-    } else if drawn.tried.iter().any(|link| !has_link(link, &own, &found)) {
+    } else if !drawn.drawn.tried.iter().all(|link| has_link(link, [&own, &found], drawn)) {
         Match::Revised("links")
-    } else if causes(saved, &own) != causes(searched, &found)
-        || ![saved.outcome, Some(Outcome::Unknown)].contains(&searched.outcome)
-    {
-        Match::Revised("summary")
+    } else if !is_alike && !has_other_cures(saved, drawn, searched) {
+        Match::Revised("causes")
     } else if saved
         .vertices
         .iter()
         .any(|old| found.get(&*old.id).is_some_and(|new| old.rule != new.rule))
     {
         Match::Revised("vertices")
-    } else if has_other_words(saved, searched, &found) {
+    } else if !is_alike || has_other_words(saved, searched, &found) {
         Match::Unsearched
     } else {
         Match::Redrawn
     }
+}
+
+/// The file's answer, in which only those causes and effects count as tested that have passed today.
+pub(super) fn marked(mut saved: Answer, drawn: &Answer, searched: &Answer) -> Answer {
+    let found = searched.vertices.iter().filter(|it| it.tested == Some(true)).map(|it| &it.id);
+    let passed: HashSet<_> = found.chain(&drawn.drawn.passed).collect();
+    saved.mark_tests(&saved.vertices.iter().map(|it| passed.contains(&it.id)).collect_vec());
+    saved
+}
+
+/// Whether a why-not names true causes, if not today's. An absence has many cures, and an answer need not name
+/// them all. But it must name each change that alone keeps the tuple away.
+fn has_other_cures(saved: &Answer, drawn: &Answer, searched: &Answer) -> bool {
+    let (passed, found) = (&drawn.drawn.passed, by_id(searched));
+    let cures = searched.other_cures.iter().chain([&searched.cure]);
+    let mut alone = cures.filter_map(|it| it.iter().exactly_one().ok()?.cause.as_ref());
+    let is_change = |id: &str| found.get(id).is_some_and(|it| it.kind != Kind::Absent);
+    // The outcome is that of the first cause. An input that is in the way may have replaced the one that is needed.
+    let has_its_outcome = saved.outcome == drawn.outcome
+        || (saved.outcome, drawn.outcome) == (Some(Outcome::Withdrawn), Some(Outcome::Filtered))
+            && saved.root_causes.first().is_some_and(|it| is_change(it));
+    let lacks_first_of = |one: &Answer, other: &Answer| {
+        other.root_causes.first().is_some_and(|it| !one.root_causes.contains(it))
+    };
+    let leads_otherwise = lacks_first_of(saved, searched) || lacks_first_of(searched, saved);
+    is_about_an_absence(saved)
+        && !passed.is_empty()
+        && saved
+            .root_causes
+            .iter()
+            .all(|it| passed.contains(it) || searched.root_causes.contains(it))
+        && alone.all(|it| saved.root_causes.contains(it) || !is_change(it))
+        && (saved.outcome == searched.outcome || leads_otherwise && has_its_outcome)
+}
+
+fn is_about_an_absence(answer: &Answer) -> bool {
+    answer.vertices.iter().any(|it| answer.root.as_ref() == Some(&it.id) && it.kind == Kind::Absent)
 }
 
 fn by_id(answer: &Answer) -> ById<'_> {
@@ -164,7 +210,7 @@ fn has_the_gaps(
         .missing
         .iter()
         .filter(|it| it.reason == LACKS_PAGES && saved.complete && !is_made_good(it));
-    let met = searched.missing.iter().filter(|_| !lacks_pages(searched));
+    let met = searched.missing.iter().filter(|it| !lacks_pages(searched) && !it.retry);
     let others = drawn.missing.iter().chain(met).filter(|it| it.reason != LACKS_PAGES);
     let listed: HashSet<_> = saved.missing.iter().map(|it| &it.node).collect();
     saved.complete == saved.missing.is_empty()
@@ -210,21 +256,33 @@ fn has_the_lists(saved: &Answer, drawn: &Answer, searched: &Answer) -> bool {
     (lists(saved) == lists(searched) && is_read
         || lists(saved) == lists(drawn) && !lacks_pages(drawn) && !drawn.changes.is_empty())
         && (saved.root == searched.root
+            // Any prefix of an address can stand for it.
+            || is_about_an_absence(saved) && is_about_an_absence(searched) && !lacks_pages(searched)
             || lacks_pages(searched)
                 && saved.root.is_some()
                 && (searched.root.is_none() || saved.question.verb == "why-late"))
         && saved.nearest.iter().all(|it| searched.nearest.contains(it))
 }
 
-/// Whether today's search has what only a trial shows: the vertex, and the edge to it if the file has one.
-fn has_link((near, far): &(String, String), own: &ById, found: &ById) -> bool {
+/// Whether today's search has what only a trial shows: the vertex, and the edge to it if the file has one. If it
+/// has not come there, the link must lead to a cause that has passed its test.
+fn has_link((near, far): &(String, String), [own, found]: [&ById; 2], drawn: &Answer) -> bool {
     let has_edge = |all: &ById| {
         let cites =
             |effect: &str, cause| all.get(effect).is_some_and(|it| it.causes.contains(cause));
         cites(near, far) || cites(far, near)
     };
-    found.contains_key(&**far)
-        && (!has_edge(own) || has_edge(found) || !found.contains_key(&**near))
+    if found.contains_key(&**far) {
+        return !has_edge(own) || has_edge(found) || !found.contains_key(&**near);
+    }
+    let (mut due, mut seen) = (vec![far], HashSet::default());
+    while let Some(id) = due.pop() {
+        if drawn.drawn.passed.contains(id) {
+            return true;
+        }
+        due.extend(own.get(&**id).iter().flat_map(|it| &it.causes).filter(|&it| seen.insert(it)));
+    }
+    false
 }
 
 /// What a search concludes, in any order.

@@ -42,8 +42,9 @@ impl Checked {
             saved.complete && new.complete && drawn.as_ref().is_none_or(|it| it.complete);
         let mut matches = compare::answers(saved.clone(), &mut then, true, file.is_older);
         if let (Ok(Match::Revised(_) | Match::Reworded), Some(drawn)) = (&matches, drawn) {
-            matches = Ok(older::judge(&saved, &as_then(drawn), &then));
-            then = saved;
+            let drawn = as_then(drawn);
+            matches = Ok(older::judge(&saved, &drawn, &then));
+            then = older::marked(saved, &drawn, &then);
         }
         (self.matches, **own) = match matches {
             Ok(Match::Exact | Match::Redrawn) if is_seal_sound => (Match::Repeated, then),

@@ -1,6 +1,6 @@
 //! Answers that an earlier checker saved, and files that only claim to be such.
 
-use inquest_check::answer::Kind;
+use inquest_check::answer::{Kind, Vertex};
 use inquest_check::{
     Answer, CHECKER, Checked, Cluster, Content, Match, Proof, Subject, Verdict, check_file,
     save_answer,
@@ -18,8 +18,7 @@ use crate::verbs::with_a_fallback_in;
 const SAVED: [&[u8]; 2] =
     [include_bytes!("older/0.4.0.jsonl.zst"), include_bytes!("older/0.5.0.jsonl.zst")];
 
-/// Those that count as true, and are `REVISED`. Either the proof lacks a page that the check of a vertex now reads,
-/// or today's search draws other conclusions from it.
+/// The true ones whose proofs lack a page that the check of a vertex now reads.
 const REFUSED: &str = include_str!("older/refused.txt");
 
 /// The wrong ones that have true vertices, and too few pages to show that their causes are wrong.
@@ -28,7 +27,8 @@ const UNREFUTED: &str = include_str!("older/unrefuted.txt");
 #[derive(Deserialize)]
 struct Saved {
     name: String,
-    /// Whether a later checker came to the same conclusions from the whole logs.
+    /// Of 0.4.0: whether a later checker came to the same conclusions from the whole logs. Of 0.5.0: whether it is
+    /// free of the bugs that are known in that release.
     is_true: bool,
     roster: String,
     file: String,
@@ -60,6 +60,48 @@ fn a_wrong_answer_of_an_earlier_release_is_refuted_or_said_not_to_be_searched() 
 fn known_issue_no_wrong_answer_of_an_earlier_release_passes_offline() {
     let mut listed = checked_files(|it| UNREFUTED.lines().contains(&&*it.name));
     assert!(!listed.any(|it| it.1.is_confirmed()), "a wrong answer passes");
+}
+
+#[test]
+fn an_older_answer_that_passes_says_of_each_cause_whether_it_was_tested() {
+    for (name, checked) in checked_files(|_| true).filter(|it| it.1.is_confirmed()) {
+        let Content::Answer { answer, .. } = checked.content else { panic!("{name}") };
+        let mut causes = answer.vertices.iter().filter(|it| answer.root_causes.contains(&it.id));
+        assert!(causes.all(|it| it.tested.is_some()), "{name}");
+    }
+}
+
+/// Each names a tick, a renewal or a link that made no difference, and has too few pages to show that.
+#[test]
+fn a_bystander_in_an_older_answer_never_counts_as_tested() {
+    let bystanders = [
+        ("-0-d27785", "beat(12)"),
+        ("-1-3bcf23", "beat(16)"),
+        ("rr-14-242321", "clock6(4)"),
+        ("-0-e2fed4", "link(r-3, 1)"),
+    ];
+    for (name, tuple) in bystanders {
+        let (_, checked) = checked_files(|it| it.name.ends_with(name)).exactly_one().ok().unwrap();
+        let Content::Answer { answer, .. } = checked.content else { panic!("{name}") };
+        let is_it = |it: &&Vertex| it.tuple == tuple && answer.root_causes.contains(&it.id);
+        let marks = answer.vertices.iter().filter(is_it).map(|it| it.tested).dedup();
+        assert_eq!(marks.collect_vec(), [Some(false)], "{name}");
+    }
+}
+
+#[test]
+fn the_test_of_an_older_answers_own_causes_finds_its_bystanders() {
+    let meant = ["bystander-0", "bystander-7", "bystander-13", "allow_one_another-3"];
+    let files = checked_files(|it| !it.is_true && meant.iter().any(|end| it.name.ends_with(end)));
+    let files = files.collect_vec();
+    assert_eq!(files.len(), meant.len());
+    for (name, checked) in files {
+        assert_eq!(
+            checked.matches,
+            Match::Revised("causes, of which one made no difference"),
+            "{name}"
+        );
+    }
 }
 
 fn assert_confirmed(is_meant: impl Fn(&str) -> bool) {

@@ -81,6 +81,21 @@ impl Graph<'_> {
         self.note_shortfall();
     }
 
+    /// Tests the effects of a saved answer. Gives those that a trial shows to have come anyway.
+    pub fn test_claimed_effects(&mut self) -> Vec<usize> {
+        let all = (0..self.vertices.len()).filter(|&at| self.root != Some(at));
+        let records =
+            all.filter_map(|at| Some((at, self.place_of(at)?.0, &self.step_at(at)?.record)));
+        self.unmoved(&records.collect::<Vec<_>>());
+        self.test_effects();
+        let has_failed = |&at: &usize| {
+            let is_unmoved =
+                self.place_of(at).is_some_and(|it| self.trails.tests.failed.contains(&it));
+            is_unmoved && !self.vertices[at].tested
+        };
+        (0..self.vertices.len()).filter(has_failed).collect()
+    }
+
     /// Whether a vertex only gives its tuple other causes.
     fn only_renews(&self, at: usize) -> bool {
         self.step_at(at).is_some_and(|step| {

@@ -100,7 +100,8 @@ impl ObservedQuery {
             | Self::Unseen { keys, from, to } => (keys, (*from).max(scope.cutoff()).min(*to), *to),
             Self::Last { keys, to, .. } => (keys, *to, *to),
             &Self::Copy(position, time) => {
-                let last = view.log.block_by_time(time)?.number + 1;
+                let at_time = view.log.block_by_time(time);
+                let last = at_time.map_or(view.head.body.blocks, |it| it.number + 1);
                 let blocks = (last.saturating_sub(COPY_BLOCKS)..=last)
                     .rev()
                     .flat_map(|it| view.log.block(it));

@@ -4,6 +4,7 @@
 //! trials only suggest what to run. The test adds no vertex to the answer, and no gap but for a page that it is denied.
 
 mod causes;
+mod claimed;
 mod holders;
 mod tester;
 

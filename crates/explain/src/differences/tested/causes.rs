@@ -75,6 +75,19 @@ impl<'w> Graph<'w> {
         }
     }
 
+    /// Whether the first vertex of a way has mattered to its last. None if no trial could tell.
+    pub(crate) fn test_way(&mut self, way: &[usize], is_direct: bool) -> Option<bool> {
+        let (&cause, &goal) = way.first().zip(way.last())?;
+        let is_chain = way.iter().tuple_windows().all(|(&by, &at)| {
+            self.vertices[at].trigger == Some(by) && (at == goal || !self.renews_derived(at))
+        });
+        let link = Link { cause, goal, is_direct, is_chain };
+        if is_chain && !self.needs_trials_at(self.root?) {
+            return Some(true);
+        }
+        if self.can_be_undone(link) { self.try_link(link) } else { is_chain.then_some(true) }
+    }
+
     /// Beside a fault, a gap or a limit, the answer says already that it may lack a cause.
     pub(super) fn note_shortfall(&mut self) {
         let is_net = |it: &Burst| it.before != it.after;
