@@ -54,7 +54,7 @@ pub(super) fn judge(saved: &Answer, drawn: &Answer, searched: &Answer) -> Match 
     } else if !drawn.drawn.tried.iter().all(|link| has_link(link, [&own, &found], drawn)) {
         Match::Revised("links")
     } else if !is_alike && !has_other_cures(saved, drawn, searched) {
-        Match::Revised("causes")
+        Match::Revised("summary")
     } else if saved
         .vertices
         .iter()

@@ -305,8 +305,8 @@ fn a_scrambled_draft_verifies_no_false_message_and_names_nobody() {
 #[test]
 #[expect(clippy::disallowed_methods, reason = "it reads the source")]
 fn the_kernel_does_not_name_the_search() {
-    let verdict = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("src/verdict");
-    let folders = ["kernel", "prover"].map(|it| verdict.join(it));
+    let proof = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../proof/src");
+    let folders = ["kernel", "prover"].map(|it| proof.join(it));
     let files = folders.iter().flat_map(|it| {
         it.read_dir().unwrap().map(|it| it.unwrap().path()).chain([it.with_extension("rs")])
     });
