@@ -58,8 +58,13 @@ pub enum CallError {
 pub struct Exchange {
     /// Moved both ways.
     pub bytes: usize,
+    /// When its last byte was read, which may be long before its caller had time for it.
+    pub arrived: Instant,
     reply: Bytes,
 }
+
+/// A reply, and when it came.
+pub(crate) type Arrival = (Bytes, Instant);
 
 struct Pool {
     rosters: watch::Receiver<Rosters>,
@@ -83,7 +88,7 @@ struct Line {
 #[derive(Default)]
 struct LineState {
     last_number: u32,
-    waiting: HashMap<u32, oneshot::Sender<Bytes>>,
+    waiting: HashMap<u32, oneshot::Sender<Arrival>>,
     /// Messages sent and not answered.
     owed: u64,
     /// When it was pinged, if nothing has come from the node since, on this line or an earlier one.
@@ -125,8 +130,8 @@ impl Client {
     pub async fn exchange(&self, node: NodeId, request: &Request) -> Result<Exchange, CallError> {
         let request_bytes = Bytes::from(inquest_roster::encode(request));
         let sent = request_bytes.len();
-        let reply = self.pass_on(node, request_bytes, request.can_wait()).await?;
-        Ok(Exchange { bytes: sent + reply.len(), reply })
+        let (reply, arrived) = self.pass_on(node, request_bytes, request.can_wait()).await?;
+        Ok(Exchange { bytes: sent + reply.len(), arrived, reply })
     }
 
     /// The same for a request that is encoded already.
@@ -135,7 +140,7 @@ impl Client {
         node: NodeId,
         request: Bytes,
         can_wait: bool,
-    ) -> Result<Bytes, CallError> {
+    ) -> Result<Arrival, CallError> {
         if size_of::<u32>() + request.len() > MAX_MESSAGE_BYTES {
             let reason = "the request is over the length limit; send less at a time";
             return Err(CallError::Refused(Refusal::Invalid(reason.into())));
@@ -144,7 +149,7 @@ impl Client {
             Way::Direct(pool) => {
                 let reply = pool.line(node, RETRY_AFTER).call(request, can_wait).await;
                 pool.transport.travel(1).await;
-                reply
+                reply.map(|(reply, at)| (reply, at + pool.transport.options.round_trip))
             }
             Way::Relayed(tunnel) => tunnel.call(node, request, can_wait).await,
         }
@@ -354,7 +359,7 @@ impl Drop for Running {
 }
 
 impl Line {
-    async fn call(&self, request: Bytes, can_wait: bool) -> Result<Bytes, CallError> {
+    async fn call(&self, request: Bytes, can_wait: bool) -> Result<Arrival, CallError> {
         let (sender, reply) = oneshot::channel();
         let waiting = {
             let mut state = self.state.lock();
@@ -423,7 +428,7 @@ impl Line {
         let caller = state.waiting.remove(&number);
         drop(state);
         if let Some(caller) = caller {
-            let _ = caller.send(reply);
+            let _ = caller.send((reply, Instant::now()));
         }
         Ok(true)
     }

@@ -13,8 +13,10 @@ use inquest_net::{
 };
 use inquest_roster::{NodeId, Rosters, SecretKey, Time};
 use rand::seq::IndexedRandom;
+use tokio::sync::mpsc;
 use tracing::{Instrument, debug, debug_span};
 
+use crate::lane::Lane;
 use crate::leads::Leads;
 use crate::pinned::Pinned;
 use crate::seals::Seals;
@@ -30,6 +32,7 @@ const START_WAIT: Duration = Duration::from_secs(15);
 const RETRY: Duration = Duration::from_millis(100);
 const PUBLISH_WAIT: Duration = Duration::from_millis(500);
 const PUBLISH_TO: usize = 4;
+const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 
 /// An operator's way to a cluster. Cheap to clone; clones share connections, pages and the seal.
 #[derive(Clone)]
@@ -232,7 +235,6 @@ impl Asker {
         file: Option<&Unconfirmed>,
     ) -> Result<Inquiry, AskError> {
         debug!(verb = question.subject.verb(), "began");
-        let Inner { pinned, walker, .. } = &*self.0;
         let is_dated = !matches!(question.subject, Subject::Event { .. });
         let stopwatch = Stopwatch::default();
         let sealing = stopwatch.during(Phase::Seal);
@@ -241,23 +243,34 @@ impl Asker {
         let cluster = file.map_or(self.cluster(), |it| Arc::new(it.drawn_in(&self.cluster())));
         let seal = if is_dated {
             self.check_retention(question.scope.from, &newest)?;
-            pinned.choose(&newest, &cluster, question.scope.to)
+            self.0.pinned.choose(&newest, &cluster, question.scope.to)
         } else {
             newest.clone()
         };
         debug!(height = seal.height(), "sealed");
         drop(sealing);
-        let budget = &mut walker.budgets.open(&question, stopwatch);
-        let mut inquiry = walker
-            .walk(cluster.clone(), &seal, &question, budget, &mut watch, outlet.clone())
-            .await;
-        if inquiry.as_ref().is_ok_and(|it| pinned.release_for(&it.answer, &seal, &newest, &cluster))
-            && budget.allows_another_attempt()
-        {
-            drop(inquiry);
-            inquiry = walker.walk(cluster, &newest, &question, budget, &mut watch, outlet).await;
+        let (asker, lane) = (self.clone(), Lane::starting_now(stopwatch));
+        let (mut tell, mut stages) = seldom_told();
+        let mut walking = lane.clone().spawn(async move {
+            let Inner { pinned, walker, .. } = &*asker.0;
+            let budget = &mut walker.budgets.open(&question, lane);
+            let mut inquiry = walker
+                .walk(cluster.clone(), &seal, &question, budget, &mut tell, outlet.clone())
+                .await;
+            let may_improve = |it: &Inquiry| pinned.release_for(&it.answer, &seal, &newest, &cluster);
+            if inquiry.as_ref().is_ok_and(may_improve) && budget.allows_another_attempt() {
+                drop(inquiry);
+                inquiry = walker.walk(cluster, &newest, &question, budget, &mut tell, outlet).await;
+            }
+            inquiry
+        });
+        loop {
+            tokio::select! {
+                biased;
+                Some(stage) = stages.recv() => watch(stage),
+                inquiry = &mut walking => return inquiry,
+            }
         }
-        inquiry
     }
 
     /// Learns the present key and address of a node. [`Asker::write`] cannot do that after a failure,
@@ -315,6 +328,20 @@ impl Asker {
     pub fn save(&self, answer: &Answer, proof: &Proof) -> String {
         save_answer(answer, proof, &self.cluster(), &self.0.key)
     }
+}
+
+/// Passes on each change of a question's standing, and now and then its progress. Each wakes a thread.
+fn seldom_told() -> (impl FnMut(Stage), mpsc::UnboundedReceiver<Stage>) {
+    let ((sender, stages), mut last) = (mpsc::unbounded_channel(), None);
+    let tell = move |stage: Stage| {
+        let standing = (stage.is_large, stage.is_waiting);
+        let is_known = |(told, at): (_, Instant)| told == standing && at.elapsed() < PROGRESS_EVERY;
+        if !last.is_some_and(is_known) {
+            last = Some((standing, Instant::now()));
+            let _may_have_left = sender.send(stage);
+        }
+    };
+    (tell, stages)
 }
 
 /// The text of a saved answer, under the signature of `key`.

@@ -29,7 +29,6 @@ pub(crate) use self::time::{Allowance, Deadlines};
 use crate::cpu::CpuTimes;
 use crate::fetch::Fetcher;
 use crate::lane::Lane;
-use crate::stopwatch::Stopwatch;
 use crate::{AskError, Stage};
 
 /// So many tasks at once show that a question is large, before the nodes have done any of them.
@@ -75,8 +74,8 @@ impl Budgets {
     }
 
     /// For a question that begins now.
-    pub fn open(&self, question: &Question, stopwatch: Stopwatch) -> Budget<'_> {
-        let (deadlines, lane) = (Deadlines::starting_now(), Lane::starting_now(stopwatch));
+    pub fn open(&self, question: &Question, lane: Lane) -> Budget<'_> {
+        let deadlines = Deadlines::starting_now();
         if matches!(question.subject, Subject::Find { .. }) {
             lane.set_large();
         }

@@ -212,7 +212,8 @@ impl<'a> Race<'a> {
         while let Some((source, reply)) = self.next_reply(&job).await {
             let index = self.calls.iter().position(|call| call.source == source);
             let Call { started, tasks, due, .. } = self.calls.remove(index.expect("it was called"));
-            let took = started.elapsed();
+            let unread = reply.as_ref().map(Served::age).unwrap_or_default();
+            let took = started.elapsed().saturating_sub(unread);
             self.next_start = Instant::now();
             let (bytes, mut progress) = (reply.as_ref().map_or(0, Served::bytes), None);
             if let Ok(served) = reply {

@@ -1,31 +1,34 @@
-//! Where checking runs, so that a large question does not hold up small ones.
+//! Where questions run, so that a large one does not hold up small ones, and none holds up a socket or a timer.
 //!
-//! A question starts on the async threads. Once it has used its allowance there, or has a larger
-//! piece of work, it goes to a pool. That serves the question that has had the fewest whole seconds, and of
-//! those the oldest: to share the cores evenly would have all finish late.
-//! Work cannot be interrupted, so long pieces have a pool of their own, which the system interrupts.
+//! The async runtime only moves bytes and keeps time. A question's futures are polled by a pool of threads, which
+//! serves the questions that have used the least, and of those the oldest: to share the cores evenly would have
+//! all finish late. Work cannot be interrupted, so large questions have a pool of their own, which the system
+//! interrupts.
 
-mod in_place;
+mod pool;
 
-use std::collections::BTreeMap;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use async_task::{Builder, Runnable};
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tracing::Instrument;
 
-use self::in_place::in_place;
+use self::pool::{Pool, Rank};
 use crate::stopwatch::{Phase, Stopwatch};
 
-const INLINE_ALLOWANCE: Duration = Duration::from_millis(100);
-/// Work on more than this does not run on an async thread.
-const INLINE_ITEMS: usize = 2_000;
-const INLINE_BYTES: usize = 256 << 10;
+/// Work on no more than this may run on the only thread of a runtime.
+const SMALL_ITEMS: usize = 2_000;
+const SMALL_BYTES: usize = 256 << 10;
 /// Work on so many times more is long.
 const LONG: usize = 14;
-const STACK_BYTES: usize = 32 << 20;
+/// A question leaves the first class once it has used this much, and each next one at so many times more.
+const FIRST_CLASS_US: u64 = 64_000;
+const CLASS_GROWTH: u64 = 8;
 /// Enough to let the other threads go first, and little enough to make progress on a busy machine.
 const NICENESS: i32 = 8;
 
@@ -33,25 +36,8 @@ static PROMPT: LazyLock<Pool> = LazyLock::new(|| Pool::new("checking", 0));
 static PATIENT: LazyLock<Pool> = LazyLock::new(|| Pool::new("checking-large", NICENESS));
 static WANTING: AtomicUsize = AtomicUsize::new(0);
 
-/// The parallel loops of its work stay on its own threads. Half of those take work from the queue, and the
-/// others only help with loops. Left to `rayon`, a thread that waits inside one question's loop would begin
-/// other questions' work on the same stack, and keep the first waiting for all of it.
-struct Pool {
-    _threads: ThreadPool,
-    queue: Arc<Mutex<Queue>>,
-}
-
-#[derive(Default)]
-struct Queue {
-    /// By rank, and then by arrival.
-    work: BTreeMap<(Rank, u64), Box<dyn FnOnce() + Send>>,
-    arrivals: u64,
-    /// The last has the warmest caches.
-    idle: Vec<Arc<Condvar>>,
-}
-
-/// The seconds that a question has used, and when it began. Work that ends a question has none, and goes first.
-type Rank = (u64, Option<Instant>);
+/// A future that runs by itself. Dropping this ends it, unless it has been detached.
+pub(crate) type Spawned<T> = async_task::Task<T>;
 
 /// One question's share of the machine. Clones count together.
 #[derive(Clone, Default)]
@@ -59,6 +45,7 @@ pub(crate) struct Lane(Arc<Used>);
 
 #[derive(Default)]
 struct Used {
+    /// Work that ends a question has none, and goes first.
     began: Option<Instant>,
     microseconds: AtomicU64,
     is_large: AtomicBool,
@@ -68,7 +55,7 @@ struct Used {
 }
 
 /// Work that runs or waits for a core, and gives way to no other.
-struct Piece<'a>(&'a Used);
+struct Piece(Arc<Used>);
 
 /// How much one piece of work has to go through.
 #[derive(Clone, Copy)]
@@ -83,10 +70,10 @@ impl Size {
         self.is_over(LONG)
     }
 
-    fn is_over(self, times_inline: usize) -> bool {
+    fn is_over(self, times_small: usize) -> bool {
         match self {
-            Self::Findings(items) | Self::Pages(items) => items > times_inline * INLINE_ITEMS,
-            Self::Bytes(bytes) => bytes > times_inline * INLINE_BYTES,
+            Self::Findings(items) | Self::Pages(items) => items > times_small * SMALL_ITEMS,
+            Self::Bytes(bytes) => bytes > times_small * SMALL_BYTES,
         }
     }
 }
@@ -102,34 +89,22 @@ pub async fn in_lane<T: Send + 'static>(
 /// Runs work that is all that its process waits for. It gives way to nothing, and leaves the caller
 /// free to stop waiting.
 pub async fn in_front<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    PROMPT.run(Rank::default(), work).await
+    spawn(async { work() }, |step| PROMPT.submit(Rank::default(), || _ = step.run())).await
 }
 
 /// Runs work that gives way to all small questions of its process.
 pub async fn behind<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    PATIENT.run(Rank::default(), work).await
+    spawn(async { work() }, |step| PATIENT.submit(Rank::default(), || _ = step.run())).await
+}
+
+/// Frees a value without making the caller wait.
+pub(crate) fn discard(value: impl Send + 'static) {
+    PATIENT.submit(Rank::default(), move || drop(value));
 }
 
 /// How many of this process's questions run on a core or wait for one, large ones apart.
 pub fn wanting_cores() -> usize {
     WANTING.load(Relaxed)
-}
-
-impl<'a> Piece<'a> {
-    fn new(used: &'a Used) -> Self {
-        let pieces = &mut *used.pieces.lock();
-        WANTING.fetch_add(usize::from(*pieces == 0 && !used.is_large.load(Relaxed)), Relaxed);
-        *pieces += 1;
-        Self(used)
-    }
-}
-
-impl Drop for Piece<'_> {
-    fn drop(&mut self) {
-        let pieces = &mut *self.0.pieces.lock();
-        *pieces -= 1;
-        WANTING.fetch_sub(usize::from(*pieces == 0 && !self.0.is_large.load(Relaxed)), Relaxed);
-    }
 }
 
 impl Lane {
@@ -152,104 +127,105 @@ impl Lane {
         WANTING.fetch_sub(usize::from(*pieces > 0 && !was_large), Relaxed);
     }
 
-    /// Runs `work` on `state`, and gives both back. Work that has not begun ends with the future.
+    /// Starts a part of the question. It may compute as it goes, but is to give long work to [`Lane::run`].
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Spawned<T> {
+        let (future, runtime) = (future.in_current_span().boxed(), Handle::current());
+        if runtime.runtime_flavor() == RuntimeFlavor::MultiThread {
+            return self.spawn_in_pool(future, false);
+        }
+        // Such a runtime may have a virtual clock, which would run ahead while other threads work.
+        spawn(future, move |step| drop(runtime.spawn(async { step.run() })))
+    }
+
+    /// Runs `work` on `state` where its size belongs, and gives both back. Work that has not begun ends with
+    /// the future.
     pub async fn run<S: Send + 'static, T: Send + 'static>(
         &self,
         size: Size,
         mut state: S,
         work: impl FnOnce(&mut S) -> T + Send + 'static,
     ) -> (S, T) {
-        let (lane, used) = (self.clone(), Duration::from_micros(self.0.microseconds.load(Relaxed)));
-        let _queued = self.stopwatch().during(Phase::Queued);
         let run = move || {
-            let (started, _running) = (Instant::now(), lane.stopwatch().during(Phase::Checking));
             let result = work(&mut state);
-            lane.0.microseconds.fetch_add(started.elapsed().as_micros() as u64, Relaxed);
             (state, result)
         };
-        let gives_way = self.is_large() || size.is_long();
-        let _piece = (!gives_way).then(|| Piece::new(&self.0));
-        let pool = if gives_way {
-            &*PATIENT
-        } else if size.is_over(1) || used > INLINE_ALLOWANCE {
-            &*PROMPT
+        let is_here = if self.is_large() || size.is_long() {
+            PATIENT.has_this_thread()
+        } else if Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
+            PROMPT.has_this_thread()
         } else {
-            return in_place(run).await;
+            !size.is_over(1)
         };
-        pool.run((used.as_secs(), self.0.began), run).await
-    }
-}
-
-/// Frees a value without making the caller wait.
-pub(crate) fn discard(value: impl Send + 'static) {
-    PATIENT.submit(Rank::default(), move || drop(value));
-}
-
-impl Pool {
-    fn new(name: &'static str, niceness: i32) -> Self {
-        let (cores, queue) = (cores(), Arc::<Mutex<Queue>>::default());
-        let shared = queue.clone();
-        let start = move |index| {
-            // On Linux a priority belongs to one thread.
-            if cfg!(target_os = "linux") {
-                let _best_effort = rustix::process::nice(niceness);
-            }
-            if index >= cores {
-                work_off(&shared);
-            }
-        };
-        let threads = ThreadPoolBuilder::new().thread_name(|_| name.into()).start_handler(start);
-        let threads = threads.num_threads(2 * cores).stack_size(STACK_BYTES).build();
-        Self { _threads: threads.expect("the system can start threads"), queue }
+        if is_here { run() } else { self.spawn_in_pool(async { run() }.boxed(), size.is_long()).await }
     }
 
-    async fn run<T: Send + 'static>(
-        &'static self,
-        rank: Rank,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let (done, outcome) = tokio::sync::oneshot::channel();
-        self.submit(rank, move || {
-            if !done.is_closed() {
-                drop(done.send(catch_unwind(AssertUnwindSafe(work))));
-            }
+    fn spawn_in_pool<T: Send + 'static>(
+        &self,
+        future: BoxFuture<'static, T>,
+        is_long: bool,
+    ) -> Spawned<T> {
+        let (lane, runtime) = (self.clone(), Handle::current());
+        spawn(future, move |step| lane.queue(step, runtime.clone(), is_long))
+    }
+
+    fn queue(&self, step: Runnable, runtime: Handle, is_long: bool) {
+        let (gives_way, used) = (is_long || self.is_large(), self.0.clone());
+        let piece = (!gives_way).then(|| Piece::new(used.clone()));
+        let (pool, queued) =
+            (if gives_way { &PATIENT } else { &PROMPT }, used.stopwatch.during(Phase::Queued));
+        pool.submit(used.rank(), move || {
+            let (started, _running) = (Instant::now(), used.stopwatch.during(Phase::Checking));
+            let _held = (piece, queued, runtime.enter());
+            step.run();
+            used.microseconds.fetch_add(started.elapsed().as_micros() as u64, Relaxed);
         });
-        let outcome = outcome.await.expect("the pool runs all that is awaited");
-        outcome.unwrap_or_else(|panic| resume_unwind(panic))
-    }
-
-    fn submit(&'static self, rank: Rank, work: impl FnOnce() + Send + 'static) {
-        let queue = &mut *self.queue.lock();
-        queue.arrivals += 1;
-        queue.work.insert((rank, queue.arrivals), Box::new(work));
-        queue.idle.pop().inspect(|thread| _ = thread.notify_one());
     }
 }
 
-fn work_off(queue: &Mutex<Queue>) -> ! {
-    let (called, mut queue) = (Arc::new(Condvar::new()), queue.lock());
-    loop {
-        match queue.work.pop_first() {
-            Some((_, work)) => MutexGuard::unlocked(&mut queue, work),
-            None => {
-                queue.idle.push(called.clone());
-                called.wait(&mut queue);
-            }
-        }
+impl Used {
+    fn rank(&self) -> Rank {
+        let used = self.microseconds.load(Relaxed) / FIRST_CLASS_US;
+        (used.checked_ilog(CLASS_GROWTH).map_or(0, |class| class + 1), self.began)
     }
 }
 
-fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
+impl Piece {
+    fn new(used: Arc<Used>) -> Self {
+        let mut pieces = used.pieces.lock();
+        WANTING.fetch_add(usize::from(*pieces == 0 && !used.is_large.load(Relaxed)), Relaxed);
+        *pieces += 1;
+        drop(pieces);
+        Self(used)
+    }
+}
+
+impl Drop for Piece {
+    fn drop(&mut self) {
+        let pieces = &mut *self.0.pieces.lock();
+        *pieces -= 1;
+        WANTING.fetch_sub(usize::from(*pieces == 0 && !self.0.is_large.load(Relaxed)), Relaxed);
+    }
+}
+
+/// A panic goes on in whoever awaits the result.
+fn spawn<T: Send + 'static>(
+    future: impl Future<Output = T> + Send + 'static,
+    schedule: impl Fn(Runnable) + Send + Sync + 'static,
+) -> Spawned<T> {
+    let (first, spawned) = Builder::new().propagate_panic(true).spawn(|()| future, schedule);
+    first.schedule();
+    spawned
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Barrier;
-
     use futures_util::FutureExt;
     use parking_lot::RwLock;
 
+    use super::pool::cores;
     use super::*;
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -294,31 +270,10 @@ mod tests {
         assert!(in_front(move || ended.recv()).now_or_never().is_none());
     }
 
-    #[test]
-    fn work_that_waits_inside_a_parallel_loop_is_not_held_up_by_later_work() {
-        let pool: &Pool = Box::leak(Box::new(Pool::new("testing", 0)));
-        let [loop_gate, later_gate]: [Arc<RwLock<()>>; 2] = Default::default();
-        let (loop_shut, _later_shut) = (loop_gate.write(), later_gate.write());
-        let (split, (end, ended)) = (Arc::new(Barrier::new(3)), std::sync::mpsc::channel());
-        let (halves, gate) = (split.clone(), loop_gate.clone());
-        pool.submit(Rank::default(), move || {
-            rayon::join(|| halves.wait(), || drop((halves.wait(), gate.read())));
-            end.send(()).unwrap();
-        });
-        split.wait();
-        let (begin, begun) = std::sync::mpsc::channel();
-        for (gate, begin) in vec![(later_gate.clone(), begin); cores() - 1] {
-            pool.submit(Rank::default(), move || drop((begin.send(()), gate.read())));
-            begun.recv().unwrap();
-        }
-        drop(loop_shut);
-        assert_eq!(ended.recv_timeout(Duration::from_secs(60)), Ok(()));
-    }
-
     #[tokio::test]
     async fn work_of_any_smaller_size_runs_while_long_work_holds_every_thread() {
         let gate = Arc::new(RwLock::new(()));
-        let (shut, long) = (gate.write(), Size::Bytes(LONG * INLINE_BYTES + 1));
+        let (shut, long) = (gate.write(), Size::Bytes(LONG * SMALL_BYTES + 1));
         let hold = |_| {
             let gate = gate.clone();
             let mut held = in_lane(long, move || drop(gate.read())).boxed();
@@ -329,7 +284,7 @@ mod tests {
         let sum = || rayon::join(|| 1, || 2);
         let small = std::thread::spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-            [1, LONG * INLINE_BYTES].map(|bytes| runtime.block_on(in_lane(Size::Bytes(bytes), sum)))
+            [1, LONG * SMALL_BYTES].map(|bytes| runtime.block_on(in_lane(Size::Bytes(bytes), sum)))
         });
         assert_eq!(small.join().unwrap(), [(1, 2); 2]);
         drop(shut);

@@ -78,6 +78,15 @@ impl Served {
         }
     }
 
+    /// How long ago it came.
+    pub fn age(&self) -> Duration {
+        let arrived = match self {
+            Self::Pages(exchange) => Some(exchange.arrived),
+            Self::Blocks(exchanges) => exchanges.iter().map(|exchange| exchange.arrived).max(),
+        };
+        arrived.map(|at| at.elapsed()).unwrap_or_default()
+    }
+
     /// None for a refusal, which is no reason to ask that node last.
     pub fn give_to(&self, job: &mut Job, source: NodeId) -> Option<Progress> {
         match self {

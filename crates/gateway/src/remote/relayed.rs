@@ -3,7 +3,7 @@
 //! That takes half of the CPU time of a proof, which both ends check. But each wave of reads crosses the
 //! link to the gateway, so a distant client asks for a proof. So does one whose gateway or proxy has no relay.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use axum::http::{HeaderValue, Method, StatusCode, header};
@@ -14,6 +14,7 @@ use inquest_net::{Client, Outcome, RELAY_PROTOCOL, Tunnel};
 use inquest_query::{AskError, Asker, Inquiry, Stage};
 use inquest_roster::{Hash, SecretKey};
 use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
@@ -28,6 +29,13 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const FLUSH_WAIT: Duration = Duration::from_millis(500);
 /// Evidence is reported again once so many other pieces have been.
 const MAX_REPORTED: usize = 4_096;
+
+/// Connections to relays have one thread. In a runtime with more, each request would wake two.
+static TUNNELS: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut runtime = Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(1).thread_name("relay").enable_all().build();
+    runtime.expect("the system can start a thread")
+});
 
 /// The latest attempt to reach the relay.
 #[derive(Clone)]
@@ -98,7 +106,7 @@ impl Remote {
         };
         let attempt = latest.insert(Attempt { outcome: Arc::default(), is_awaited });
         let (remote, outcome) = (self.clone(), attempt.outcome.clone());
-        tokio::spawn(async move {
+        TUNNELS.spawn(async move {
             let relayed = timeout(CONNECT_WAIT, remote.connect()).await.ok().flatten();
             relayed.iter().for_each(|it| it.asker.prepare());
             let _first = outcome.set((relayed.map(Arc::new), Instant::now()));

@@ -163,11 +163,11 @@ impl<H: Host> Connection<H> {
             let list = list.map(|list| (list, Instant::now()));
             let reply = connection.client.pass_on(node, request, can_wait).await;
             drop(room);
-            if let (Some((list, asked)), Ok(reply)) = (list, &reply) {
+            if let (Some((list, asked)), Ok((reply, _))) = (list, &reply) {
                 connection.lists.keep(list, asked, reply);
             }
             match reply {
-                Ok(reply) => connection.reply(number, &reply, can_wait, log),
+                Ok((reply, _)) => connection.reply(number, &reply, can_wait, log),
                 Err(CallError::Refused(refusal)) => connection.refuse(number, refusal),
                 Err(_) => _ = connection.send(&Down::Unreachable(number), &[]),
             }

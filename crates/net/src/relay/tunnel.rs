@@ -16,6 +16,7 @@ use tokio::task::AbortHandle;
 
 use super::{CONTROL, Down, Outcome, Up, converse, message, split};
 use crate::calls::lane_for;
+use crate::client::Arrival;
 use crate::outbox::Outbox;
 use crate::wire::{Lane, Wire};
 use crate::{CallError, Refusal};
@@ -52,7 +53,7 @@ struct Shared {
 struct State {
     last_number: u32,
     /// An echo has no node.
-    waiting: HashMap<u32, (Option<NodeId>, oneshot::Sender<Option<Bytes>>)>,
+    waiting: HashMap<u32, (Option<NodeId>, oneshot::Sender<Option<Arrival>>)>,
     /// When each node was pinged, if nothing has come from it since.
     pinged: HashMap<NodeId, Instant>,
     /// The gateway's advice, and since when it has found each node silent.
@@ -111,7 +112,7 @@ impl Tunnel {
         node: NodeId,
         request: Bytes,
         can_wait: bool,
-    ) -> Result<Bytes, CallError> {
+    ) -> Result<Arrival, CallError> {
         let shared = &self.0.shared;
         let (waiting, reply) = shared.await_reply(Some(node), lane_for(request.len(), can_wait));
         let message = message(&Up::Call { number: waiting.number, node }, &request);
@@ -147,7 +148,7 @@ impl Shared {
         &self,
         node: Option<NodeId>,
         lane: Lane,
-    ) -> (Waiting<'_>, oneshot::Receiver<Option<Bytes>>) {
+    ) -> (Waiting<'_>, oneshot::Receiver<Option<Arrival>>) {
         let ((sender, reply), state) = (oneshot::channel(), &mut *self.state.lock());
         let number = state.next_number();
         if !self.closed.initialized() {
@@ -164,7 +165,7 @@ impl Shared {
         let (header, rest) = split(message)?;
         let mut state = self.state.lock();
         let (number, reply) = match header {
-            Down::Reply(number) => (number, Some(rest)),
+            Down::Reply(number) => (number, Some((rest, Instant::now()))),
             Down::Unreachable(number) => (number, None),
             Down::Alive(node) => {
                 state.note_heard(node);

@@ -1,6 +1,5 @@
 //! Fetching pages of the notaries' log of the fleet's notes, while a question reads its logs.
 
-use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,11 +9,11 @@ use inquest_check::notes::{FleetFetch, Lookup};
 use inquest_find::{Job, Walk};
 use inquest_net::{Request, Response};
 use inquest_roster::NodeId;
-use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::{Fetched, HEAD_START, Notes, PATIENCE};
 use crate::hedge::{Race, Turn};
+use crate::lane::{Lane, Spawned};
 
 /// Liars are under a third of the notaries, and others may be down or lack old pages.
 const MAX_ASKED: usize = 24;
@@ -26,7 +25,8 @@ const MAX_WAIT: Duration = Duration::from_secs(15);
 /// One walk's fetches that are under way.
 pub(crate) struct Lookups {
     notes: Arc<Notes>,
-    out: JoinSet<(FleetFetch, Fetched)>,
+    lane: Lane,
+    out: Vec<Spawned<(FleetFetch, Fetched)>>,
     /// Whether the walk has had nothing else to wait for since they began.
     is_idle: bool,
     /// The nodes whose senders it has fetched ahead. None if no rule on its way takes a message from anyone.
@@ -35,10 +35,10 @@ pub(crate) struct Lookups {
 
 impl Lookups {
     /// Begins with what the question will probably need.
-    pub fn ahead_of(walk: &Walk, notes: Arc<Notes>) -> Self {
+    pub fn ahead_of(walk: &Walk, notes: Arc<Notes>, lane: Lane) -> Self {
         let guesses = walk.guesses();
         let receivers = guesses.meets_strangers().then(HashSet::default);
-        let mut lookups = Self { notes, out: JoinSet::new(), is_idle: false, receivers };
+        let mut lookups = Self { notes, lane, out: Vec::new(), is_idle: false, receivers };
         lookups.start(walk.cluster(), Vec::from_iter(guesses.for_trials()));
         lookups
     }
@@ -56,8 +56,8 @@ impl Lookups {
 
     /// Call it before the walk concludes.
     pub async fn finish(&mut self, walk: &mut Walk) {
-        while let Some(ended) = self.out.join_next().await {
-            let (fetch, fetched) = ended.unwrap_or_else(|it| resume_unwind(it.into_panic()));
+        for fetching in self.out.drain(..) {
+            let (fetch, fetched) = fetching.await;
             walk.give_notes(&fetch);
             walk.count_notes(fetched.round_trips * u32::from(self.is_idle), fetched.bytes);
         }
@@ -66,7 +66,7 @@ impl Lookups {
 
     fn start(&mut self, cluster: &Arc<Cluster>, lookups: Vec<Lookup>) {
         if !lookups.is_empty() {
-            self.out.spawn(self.notes.clone().look_up(cluster.clone(), lookups));
+            self.out.push(self.lane.spawn(self.notes.clone().look_up(cluster.clone(), lookups)));
         }
     }
 }
