@@ -29,4 +29,4 @@ pub use outlet::Outlet;
 pub use path::Hop;
 pub use serve::{MAX_REPLY_BYTES, QUERIES, Reply, Request, serve, serve_until};
 pub use sharing::Fetch;
-pub use walk::Walk;
+pub use walk::{LookedLater, Walk};

@@ -241,13 +241,13 @@ impl Asker {
         let newest =
             if is_dated { self.seal_to_answer(&question).await? } else { self.seal().await? };
         let cluster = file.map_or(self.cluster(), |it| Arc::new(it.drawn_in(&self.cluster())));
-        let seal = if is_dated {
+        let chosen = if is_dated {
             self.check_retention(question.scope.from, &newest)?;
-            self.0.pinned.choose(&newest, &cluster, question.scope.to)
+            self.0.pinned.choose(&newest, &cluster, &question)
         } else {
-            newest.clone()
+            newest.clone().into()
         };
-        debug!(height = seal.height(), "sealed");
+        debug!(height = chosen.seal.height(), "sealed");
         drop(sealing);
         let (asker, lane) = (self.clone(), Lane::starting_now(stopwatch));
         let (mut tell, mut stages) = seldom_told();
@@ -255,12 +255,14 @@ impl Asker {
             let Inner { pinned, walker, .. } = &*asker.0;
             let budget = &mut walker.budgets.open(&question, lane);
             let mut inquiry = walker
-                .walk(cluster.clone(), &seal, &question, budget, &mut tell, outlet.clone())
+                .walk(cluster.clone(), chosen, &question, budget, &mut tell, outlet.clone())
                 .await;
-            let may_improve = |it: &Inquiry| pinned.release_for(&it.answer, &seal, &newest, &cluster);
+            let may_improve =
+                |it: &Inquiry| pinned.release_for(&it.answer, it.seal(), &newest, &cluster);
             if inquiry.as_ref().is_ok_and(may_improve) && budget.allows_another_attempt() {
                 drop(inquiry);
-                inquiry = walker.walk(cluster, &newest, &question, budget, &mut tell, outlet).await;
+                inquiry =
+                    walker.walk(cluster, newest.into(), &question, budget, &mut tell, outlet).await;
             }
             inquiry
         });

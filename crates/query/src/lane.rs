@@ -159,7 +159,11 @@ impl Lane {
         } else {
             !size.is_over(1)
         };
-        if is_here { run() } else { self.spawn_in_pool(async { run() }.boxed(), size.is_long()).await }
+        if is_here {
+            run()
+        } else {
+            self.spawn_in_pool(async { run() }.boxed(), size.is_long()).await
+        }
     }
 
     fn spawn_in_pool<T: Send + 'static>(
@@ -222,6 +226,8 @@ fn spawn<T: Send + 'static>(
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures_util::FutureExt;
     use parking_lot::RwLock;
 

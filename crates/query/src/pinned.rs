@@ -1,47 +1,82 @@
 //! The seals that an asker keeps using for questions about the past.
 //!
-//! Any seal that covers a window gives the same explanation. But each new one has new heads, and
-//! statements and the top pages of a log are tied to a head. Under one seal, questions share those.
+//! Any seal that covers a window gives the same explanation. But each new one has new heads, and the findings
+//! and top pages of a log are tied to a head. Under one seal, questions share those. So all questions about an
+//! incident run under the first seal that served one. Only the search for a change after the window needs a
+//! recent seal.
 
-use inquest_check::{Answer, Certified, Cluster};
+use inquest_check::{Answer, Certified, Cluster, Question};
 use inquest_roster::Time;
 use parking_lot::Mutex;
 
-/// The longest that a seal stays in use once there is a newer one.
-const MAX_AGE_MS: u64 = 60_000;
+/// The longest that a seal counts as recent, and that it is kept without a use.
+const RECENT_MS: u64 = 60_000;
+/// The longest that a seal stays in use, and how many do that are not recent.
+const MAX_AGE_MS: u64 = 900_000;
+const MAX_OLD: usize = 16;
 /// A window that ended less than this before the horizon gets the newest seal, and pins none.
 const MIN_MARGIN_MS: u64 = 5_000;
 
-/// Oldest first, each with the version of the roster that the asker had then. A question about the
-/// last few seconds needs a young one, and must not take theirs from questions about earlier times.
+/// Oldest first. A question about the last few seconds needs a young one, and must not take theirs from
+/// questions about earlier times.
 #[derive(Default)]
-pub(crate) struct Pinned(Mutex<Vec<(Certified, u32)>>);
+pub(crate) struct Pinned(Mutex<Vec<Pin>>);
+
+struct Pin {
+    seal: Certified,
+    /// The version of the roster that the asker had when it took this seal.
+    version: u32,
+    /// The time of the newest seal when this one was last chosen.
+    used: Time,
+}
+
+/// The seals for one question.
+pub(crate) struct Chosen {
+    pub seal: Certified,
+    /// One that covers at least half of the time since the window, if `seal` does not.
+    pub recent: Option<Certified>,
+}
+
+impl From<Certified> for Chosen {
+    fn from(seal: Certified) -> Self {
+        Self { seal, recent: None }
+    }
+}
 
 impl Pinned {
-    /// The seal for a window that ends at `to`. An answer also tells of changes after its window,
-    /// so the seal covers at least half of the time since.
-    pub fn choose(&self, newest: &Certified, cluster: &Cluster, to: Time) -> Certified {
-        let (pinned, version) = (&mut *self.0.lock(), cluster.roster().version);
-        let age_ms = |seal: &Certified| newest.time().ms_since(seal.time());
+    pub fn choose(&self, newest: &Certified, cluster: &Cluster, question: &Question) -> Chosen {
+        let (pins, version, now) = (&mut *self.0.lock(), cluster.roster().version, newest.time());
+        let age_ms = |seal: &Certified| now.ms_since(seal.time());
         // A later one than the newest has been lost.
-        pinned.retain(|(seal, then)| {
+        pins.retain(|Pin { seal, version: then, used }| {
             *then == version
-                && seal.time() <= newest.time()
+                && seal.time() <= now
                 && age_ms(seal) <= MAX_AGE_MS
+                && now.ms_since(*used) <= RECENT_MS
                 && seal.has_the_losses_of(newest)
         });
-        let serves =
-            |seal: &Certified| seal.horizon().ms_since(to) >= MIN_MARGIN_MS.max(age_ms(seal));
-        if let Some((seal, _)) = pinned.iter().find(|(seal, _)| serves(seal)) {
-            return seal.clone();
+        let old = pins.partition_point(|it| age_ms(&it.seal) > RECENT_MS);
+        pins.drain(..old.saturating_sub(MAX_OLD));
+        let margin_ms = |seal: &Certified| seal.horizon().ms_since(question.scope.to);
+        let covers = |seal: &Certified| margin_ms(seal) >= MIN_MARGIN_MS;
+        let is_recent =
+            |seal: &Certified| covers(seal) && age_ms(seal) <= RECENT_MS.min(margin_ms(seal));
+        if !covers(newest) {
+            return newest.clone().into();
+        } else if !pins.iter().any(|it| is_recent(&it.seal)) {
+            pins.push(Pin { seal: newest.clone(), version, used: now });
         }
-        if serves(newest) {
-            pinned.push((newest.clone(), version));
-        }
-        newest.clone()
+        let recent =
+            pins.iter().find(|it| is_recent(&it.seal)).expect("one was added").seal.clone();
+        let is_about_one = question.subject.about().0.is_some();
+        let serves = |seal: &Certified| is_recent(seal) || is_about_one && covers(seal);
+        let pin = pins.iter_mut().find(|it| serves(&it.seal)).expect("the recent one does");
+        pin.used = now;
+        Chosen { seal: pin.seal.clone(), recent: (!is_recent(&pin.seal)).then_some(recent) }
     }
 
-    /// Lets go of `used` if `newest` may fill a gap of its answer, and says whether it did.
+    /// Lets go of `used` if `newest` may fill a gap of its answer, or has heard from a node that was silent.
+    /// Says whether it did.
     pub fn release_for(
         &self,
         answer: &Answer,
@@ -49,8 +84,8 @@ impl Pinned {
         newest: &Certified,
         cluster: &Cluster,
     ) -> bool {
-        let mut gaps =
-            answer.missing.iter().filter_map(|gap| cluster.roster().find(&gap.node).ok());
+        let unread = answer.missing.iter().map(|gap| &gap.node).chain(&answer.cut_off);
+        let mut gaps = unread.filter_map(|name| cluster.roster().find(name).ok());
         // A feed can be behind although its node is not.
         let has_feeds = cluster.latest_program().tables().iter().any(|table| table.is_observed());
         let awaits_feed = has_feeds && answer.missing.iter().any(|gap| gap.retry);
@@ -64,8 +99,54 @@ impl Pinned {
             then != now && (moved || awaits_feed || used.is_overdue(node))
         });
         if has_news {
-            self.0.lock().retain(|(seal, _)| seal.time() > used.time());
+            self.0.lock().retain(|it| it.seal.time() > used.time());
         }
         has_news
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use inquest_check::{Scope, Seal, Subject};
+    use inquest_roster::{Format, Incarnation, NodeId, Signer};
+
+    use super::*;
+    use crate::scripted::{found, key};
+
+    /// Asks about a window that ends at 0 under seals of these seconds. Gives those of the chosen seals.
+    async fn chosen(is_about_one: bool, seconds: impl IntoIterator<Item = u64>) -> Vec<[u64; 2]> {
+        let (rosters, pinned) = (found(Format::LATEST, 1).await.1, Pinned::default());
+        let signer = Signer::new(key(0), &rosters, NodeId(0), Incarnation::default());
+        let cluster = Cluster::new(rosters.clone()).unwrap();
+        let pattern = cluster.latest_program().parse_pattern("link(_)", cluster.roster()).unwrap();
+        let subject = match is_about_one {
+            true => Subject::WhyNot { node: NodeId(0), pattern },
+            false => Subject::Find { pattern },
+        };
+        let scope = Scope { from: Time(0), to: Time(0), lookback_ms: 0 };
+        let question = Question { subject, scope };
+        let choose = |second| {
+            let newest = Seal::signed_by([&signer], &rosters, second, Time(1_000 * second), []);
+            let Chosen { seal, recent } =
+                pinned.choose(&newest.certify(&rosters).unwrap(), &cluster, &question);
+            [seal.height(), recent.unwrap_or(seal).height()]
+        };
+        seconds.into_iter().map(choose).collect()
+    }
+
+    #[tokio::test]
+    async fn an_incident_keeps_its_first_seal_while_the_recent_one_moves_on() {
+        let seconds = [4, 5, 10, 11, 22, 23, 80, 139, 141];
+        let recent = [4, 5, 5, 11, 11, 23, 80, 80, 141];
+        let first = recent.map(|it| [it.min(5), it]);
+        assert_eq!(chosen(true, seconds).await, first);
+        assert_eq!(chosen(false, seconds).await, recent.map(|it| [it, it]));
+    }
+
+    #[tokio::test]
+    async fn a_seal_is_let_go_once_it_is_unused_or_old() {
+        assert_eq!(chosen(true, [5, 66]).await[1], [66, 66]);
+        let busy = chosen(true, (5..1_000).step_by(30)).await;
+        assert_eq!(busy.iter().filter(|it| it[0] == 5).count(), 31);
     }
 }

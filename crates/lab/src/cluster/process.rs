@@ -25,6 +25,8 @@ pub async fn spawn(dir: &Dir, name: &str) -> Result<()> {
     let child = tokio::process::Command::new(std::env::current_exe()?)
         .args(["lab", "node", name, "--dir"])
         .arg(std::path::absolute(dir.path())?)
+        // A benchmark keeps freed memory, and its nodes must not.
+        .env_remove("MIMALLOC_PURGE_DELAY")
         .stdin(pid_file.try_clone()?)
         .stdout(log.try_clone()?)
         .stderr(log)

@@ -50,6 +50,18 @@ pub struct Changes {
     pub keys: Vec<Pattern>,
 }
 
+impl super::Finding {
+    /// If its task has looked for a change after the window, how many it has found outside the window.
+    /// A later seal changes no other finding in a way that shows in an answer.
+    pub fn outside_window(&self) -> Option<usize> {
+        match self {
+            Self::Later(change) => Some(change.iter().count()),
+            Self::Changes(changes) if changes.latest.is_empty() => Some(changes.nearest.len()),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Changed {
     pub position: Position,

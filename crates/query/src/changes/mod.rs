@@ -269,7 +269,10 @@ impl Asker {
         let scope = Scope { lookback_ms: 0, ..scope };
         let (members, walker) = (Question { subject: Subject::Members, scope }, self.walker());
         let budget = &mut walker.budgets.open(&members, <_>::default());
-        Ok(walker.walk(self.cluster(), seal, &members, budget, &mut |_| {}, None).await?.answer)
+        Ok(walker
+            .walk(self.cluster(), seal.clone().into(), &members, budget, &mut |_| {}, None)
+            .await?
+            .answer)
     }
 }
 

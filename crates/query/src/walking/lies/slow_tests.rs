@@ -136,7 +136,7 @@ async fn members(
     walker
         .walk(
             cluster,
-            &seal,
+            seal.into(),
             &question,
             &mut walker.budgets.open(&question, <_>::default()),
             &mut |_| {},
