@@ -17,7 +17,7 @@ use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use inquest_net::{Dir, DirError};
+use inquest_net::{Dir, DirError, keep_little_unsent};
 use inquest_node::monitor;
 use inquest_query::{AskError, Asker};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -153,6 +153,7 @@ async fn accept(mut listener: TcpListener, routes: Router, places: usize, turned
     while let Ok(open) = room.clone().acquire_owned().await {
         let (stream, _) = Listener::accept(&mut listener).await;
         let _ = stream.set_nodelay(true);
+        keep_little_unsent(&stream);
         let (place, routes, refusal) =
             (places.clone().try_acquire_owned(), routes.clone(), refusal.clone());
         tokio::spawn(async move {

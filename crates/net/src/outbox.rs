@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use bytes::buf::Chain;
+use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -15,6 +16,9 @@ const LANE_BYTES: usize = 8 << 20;
 /// What a message costs beyond its bytes.
 const OVERHEAD_BYTES: usize = 64;
 
+/// In two parts, so that one that is passed on under a new header need not be copied.
+pub(crate) type Message = Chain<Bytes, Bytes>;
+
 #[derive(Default)]
 pub(crate) struct Outbox {
     lanes: Mutex<[Queue; LANES]>,
@@ -24,35 +28,35 @@ pub(crate) struct Outbox {
 
 #[derive(Default)]
 struct Queue {
-    messages: VecDeque<(Instant, Bytes)>,
+    messages: VecDeque<(Instant, Message)>,
     bytes: usize,
 }
 
 impl Outbox {
     /// Returns false, and drops the message, if its lane is full.
     pub fn push(&self, lane: Lane, message: Bytes) -> bool {
-        self.push_below(LANE_BYTES, lane, message)
+        self.push_below(LANE_BYTES, lane, message.chain(Bytes::new()))
     }
 
     /// For a caller that has its own limit on what waits here.
-    pub fn push_counted_elsewhere(&self, lane: Lane, message: Bytes) {
+    pub fn push_counted_elsewhere(&self, lane: Lane, message: Message) {
         self.push_below(usize::MAX, lane, message);
     }
 
-    fn push_below(&self, most_bytes: usize, lane: Lane, message: Bytes) -> bool {
+    fn push_below(&self, most_bytes: usize, lane: Lane, message: Message) -> bool {
         let mut lanes = self.lanes.lock();
         let queue = &mut lanes[lane as usize];
         if queue.bytes >= most_bytes {
             return false;
         }
-        queue.bytes += message.len() + OVERHEAD_BYTES;
+        queue.bytes += message.remaining() + OVERHEAD_BYTES;
         queue.messages.push_back((Instant::now(), message));
         drop(lanes);
         self.filled.notify_one();
         true
     }
 
-    pub fn pop(&self, lane: Lane) -> Option<Bytes> {
+    pub fn pop(&self, lane: Lane) -> Option<Message> {
         self.lanes.lock()[lane as usize].pop()
     }
 
@@ -84,9 +88,9 @@ impl Outbox {
 }
 
 impl Queue {
-    fn pop(&mut self) -> Option<Bytes> {
+    fn pop(&mut self) -> Option<Message> {
         let (_, message) = self.messages.pop_front()?;
-        self.bytes -= message.len() + OVERHEAD_BYTES;
+        self.bytes -= message.remaining() + OVERHEAD_BYTES;
         Some(message)
     }
 }

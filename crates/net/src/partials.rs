@@ -44,15 +44,15 @@ impl Partials {
 }
 
 impl Partial<'_> {
-    pub fn extend(&mut self, fragment: &[u8], limit: usize) -> io::Result<()> {
-        if self.bytes.len() + fragment.len() > limit {
+    /// Call it before so many more bytes are added.
+    pub fn make_room(&mut self, more: usize, limit: usize) -> io::Result<()> {
+        if self.bytes.len() + more > limit {
             return Err(io::Error::other("sent a message over the length limit"));
         }
-        self.bytes.extend_from_slice(fragment);
         let all = &mut *self.all.held.lock();
         if let Some((held, _)) = all.by_age.get_mut(&self.age) {
-            *held += fragment.len();
-            all.bytes += fragment.len();
+            *held += more;
+            all.bytes += more;
         }
         while all.bytes > self.all.most_bytes
             && let Some((_, (held, evicted))) = all.by_age.pop_first()

@@ -32,9 +32,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Without this, TCP backs off for minutes in a partition and stays silent after it heals.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEPALIVE: Duration = Duration::from_secs(60);
-/// Keeps bulk data in our queues, where a small message can overtake it, and out of the kernel's.
-#[cfg(target_os = "linux")]
-const UNSENT_BYTES: u32 = 128 << 10;
 /// rustls alone reads 4 KiB a system call.
 const READ_BUFFER_BYTES: usize = 16 << 10;
 
@@ -178,13 +175,17 @@ fn tuned(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
     let options = SockRef::from(&socket);
     options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-    // Some sandboxed kernels lack these two; connections work without them.
+    // Some sandboxed kernels lack this; connections work without it.
     #[cfg(target_os = "linux")]
-    let _ = (
-        options.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT)),
-        options.set_tcp_notsent_lowat(UNSENT_BYTES),
-    );
+    let _ = options.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT));
+    keep_little_unsent(&socket);
     Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
+}
+
+/// Keeps bulk data in our queues, where a small message can overtake it, and out of the kernel's.
+pub fn keep_little_unsent(_socket: &TcpStream) {
+    #[cfg(target_os = "linux")]
+    let _best_effort = SockRef::from(_socket).set_tcp_notsent_lowat(128 << 10);
 }
 
 fn provider() -> Arc<CryptoProvider> {

@@ -14,11 +14,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
-use crate::outbox::Outbox;
+use crate::outbox::{Message, Outbox};
 use crate::partials::{Partial, Partials};
 
 /// A peer that sends a longer message loses its connection.
@@ -68,30 +68,46 @@ pub struct Traffic {
 pub(crate) struct Wire {
     pub traffic: Traffic,
     partials: Partials,
+    /// Whether a writer lets the other tasks that are ready run first, so that their messages share one write.
+    gathers: bool,
 }
 
 impl Default for Wire {
     fn default() -> Self {
-        Self { traffic: Traffic::default(), partials: Partials::new(MAX_PARTIAL_BYTES) }
+        Self {
+            traffic: Traffic::default(),
+            partials: Partials::new(MAX_PARTIAL_BYTES),
+            gathers: false,
+        }
     }
 }
 
 impl Wire {
+    /// For connections that many others feed.
+    pub fn gathering() -> Self {
+        Self { gathers: true, ..Self::default() }
+    }
+
     /// Writes whatever comes into `outbox`, until the stream fails.
     pub async fn write(
         &self,
         mut stream: impl AsyncWrite + Unpin,
         outbox: &Outbox,
     ) -> io::Result<Infallible> {
-        let mut unfinished: [Option<Bytes>; LANES] = Default::default();
+        let mut unfinished: [Option<Message>; LANES] = Default::default();
+        let mut round = Vec::new();
         loop {
-            let mut round = Vec::new();
+            round.clear();
             for lane in Lane::ALL {
                 take_turn(lane, &mut unfinished[lane as usize], outbox, &mut round);
             }
             if round.is_empty() {
+                round = Vec::new();
                 stream.flush().await?;
                 outbox.filled().await;
+                if self.gathers {
+                    tokio::task::yield_now().await;
+                }
             } else {
                 stream.write_all(&round).await?;
                 self.traffic.bytes_sent.fetch_add(round.len() as u64, Relaxed);
@@ -127,21 +143,21 @@ impl Wire {
             stream.read_exact(&mut header).await?;
             let [low, high, lane, last] = header;
             let lane = *Lane::ALL.get(usize::from(lane)).ok_or(io::ErrorKind::InvalidData)?;
-            let mut bytes = vec![0; usize::from(u16::from_le_bytes([low, high]))];
-            stream.read_exact(&mut bytes).await?;
-            self.traffic.bytes_received.fetch_add((HEADER_BYTES + bytes.len()) as u64, Relaxed);
-            tokio::task::consume_budget().await;
-
+            let (length, mut bytes) = (usize::from(u16::from_le_bytes([low, high])), Vec::new());
             let slot = &mut unfinished[lane as usize];
             if last == 0 || slot.is_some() {
                 let partial = slot.get_or_insert_with(|| self.partials.begin(evicted));
-                partial.extend(&bytes, limit(lane))?;
-                if last == 0 {
-                    continue;
-                }
+                partial.make_room(length, limit(lane))?;
                 bytes = std::mem::take(&mut partial.bytes);
-                *slot = None;
             }
+            append(&mut stream, length, &mut bytes).await?;
+            self.traffic.bytes_received.fetch_add((HEADER_BYTES + length) as u64, Relaxed);
+            tokio::task::consume_budget().await;
+            if let Some(partial) = slot.as_mut().filter(|_| last == 0) {
+                partial.bytes = bytes;
+                continue;
+            }
+            *slot = None;
             if !deliver(lane, bytes.into())? {
                 self.traffic.dropped.fetch_add(1, Relaxed);
                 tokio::time::sleep(OVERFLOW_PAUSE).await;
@@ -150,20 +166,35 @@ impl Wire {
     }
 }
 
+/// Reads exactly so many bytes onto the end of `bytes`.
+async fn append(
+    stream: &mut (impl AsyncRead + Unpin),
+    length: usize,
+    bytes: &mut Vec<u8>,
+) -> io::Result<()> {
+    bytes.reserve(length);
+    let mut rest = bytes.limit(length);
+    while rest.has_remaining_mut() {
+        if stream.read_buf(&mut rest).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(())
+}
+
 /// Appends up to one fragment's worth of `lane`'s messages to `round`.
-fn take_turn(lane: Lane, unfinished: &mut Option<Bytes>, outbox: &Outbox, round: &mut Vec<u8>) {
+fn take_turn(lane: Lane, unfinished: &mut Option<Message>, outbox: &Outbox, round: &mut Vec<u8>) {
     let mut room = FRAGMENT_BYTES;
     while room > 0 {
         let Some(mut message) = unfinished.take().or_else(|| outbox.pop(lane)) else { return };
-        let length = message.len().min(room);
-        let last = length == message.len();
+        let length = message.remaining().min(room);
+        let last = length == message.remaining();
         let [low, high] = (length as u16).to_le_bytes();
         round.reserve(HEADER_BYTES + length);
         round.extend([low, high, lane as u8, last.into()]);
-        round.extend_from_slice(&message[..length]);
+        round.put((&mut message).take(length));
         room = room.saturating_sub(HEADER_BYTES + length);
         if !last {
-            message.advance(length);
             *unfinished = Some(message);
         }
     }
@@ -211,12 +242,10 @@ mod tests {
     #[test]
     fn the_oldest_unfinished_message_gives_way() {
         let (wire, signal) = (Wire::default(), Arc::new(Notify::new()));
-        let fragment = vec![0; MAX_MESSAGE_BYTES];
         let mut hoard = Vec::new();
         for _ in 0..=MAX_PARTIAL_BYTES / MAX_MESSAGE_BYTES {
             let mut partial = wire.partials.begin(&signal);
-            partial.extend(&fragment, MAX_MESSAGE_BYTES).unwrap();
-            partial.bytes = Vec::new();
+            partial.make_room(MAX_MESSAGE_BYTES, MAX_MESSAGE_BYTES).unwrap();
             hoard.push(partial);
         }
         assert_eq!(wire.partials.held.lock().by_age.keys().next(), Some(&1));

@@ -1,30 +1,36 @@
 //! Getting one job done, from its log's owner or from a witness.
 //!
-//! Once the first source is late, all other holders are asked at once. If that happens too often, or the
-//! question is large, they are asked in turn, each after the last has had a head start. All calls go on until
-//! one reply takes the job as far as a reply can. Only checked progress counts, since a liar can say
-//! "working" for ever.
+//! Sources are asked in turn, each after the last has had a head start. All such calls go on until one reply takes
+//! the job as far as a reply can. Only checked progress counts, since a liar can say "working" for ever.
+//!
+//! A small question does not wait out the first head start. Once a reply is later than nine in ten, it hedges: it
+//! asks one more holder. If that is late too while the first is up, the request is a heavy one, and the hedge is
+//! called off before it sends a second copy.
 
 mod blocks;
+mod wave;
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use futures_util::StreamExt;
+use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use futures_util::stream::{FuturesUnordered, once};
+use futures_util::stream::FuturesUnordered;
 use inquest_find::{Job, Progress};
 use inquest_roster::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, watch};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout};
 use tracing::debug;
 
+use self::wave::Wave;
 use crate::budget::Allowance;
 use crate::lane::{Lane, Size};
-use crate::latency::{Pace, prompt};
+use crate::latency::{Pace, for_bytes, prompt};
 use crate::read::{Served, read, read_blocks};
 use crate::sources::{Call, Reply, Sources};
 
@@ -52,6 +58,7 @@ pub(crate) struct Fetcher {
     /// Who has last served each log. A large question comes back often, and would wait for a stalling owner each time.
     winners: Arc<Mutex<HashMap<NodeId, NodeId>>>,
     pace: Arc<Mutex<Pace>>,
+    wave: Wave,
     /// The bytes of all replies so far. One job alone can outgrow a question's memory.
     received: watch::Sender<u64>,
     called_off: watch::Sender<()>,
@@ -67,8 +74,8 @@ struct Race<'a> {
     untried: VecDeque<NodeId>,
     /// The last so many of those are not known to have the log.
     long_shots: usize,
-    calls: Vec<Call<'a>>,
-    replies: FuturesUnordered<BoxFuture<'static, Reply>>,
+    /// In the order in which they began.
+    calls: Vec<(Call<'a>, BoxFuture<'static, Reply>)>,
     /// The sources that cannot be reached, or have no copy.
     failed: Vec<NodeId>,
     /// Those that run another checker, and have not picked the pages that this one lacks.
@@ -77,14 +84,35 @@ struct Race<'a> {
     crowd_until: Instant,
     deadline: Instant,
     is_probed: bool,
-    /// Whether it has had its chance to ask all holders at once.
-    is_hedged: bool,
+    began: Instant,
+    hedge: Hedge,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Hedge {
+    Unplanned,
+    /// It is to begin then.
+    Planned(Instant),
+    /// It has gone to this source, which is to reply by then.
+    Out(NodeId, Instant),
+    Over,
 }
 
 impl Fetcher {
     pub fn new(sources: Sources, lane: Lane, allowance: Allowance) -> Self {
-        let (dead_ends, winners, pace, received, called_off, gate) = Default::default();
-        Self { sources, lane, allowance, dead_ends, winners, pace, received, called_off, gate }
+        let (dead_ends, winners, pace, wave, received, called_off, gate) = Default::default();
+        Self {
+            sources,
+            lane,
+            allowance,
+            dead_ends,
+            winners,
+            pace,
+            wave,
+            received,
+            called_off,
+            gate,
+        }
     }
 
     /// Changes with each reply that is not small, before that is unpacked.
@@ -137,10 +165,10 @@ impl Fetcher {
         };
         let (client, request) = (self.sources.client().clone(), job.request(source));
         let call = self.sources.call(source, request.work(), false);
-        let mut reply = Box::pin(once(read(client, source, request, Vec::new())));
+        let mut reply = read(client, source, request, Vec::new()).boxed();
         tokio::select! {
-            reply = timeout(call.head_start().min(call.due), reply.next()) => match reply {
-                Ok(Some((_, Ok(served)))) => return self.accept(job, source, served).await.0,
+            reply = timeout(call.head_start().min(call.due), &mut reply) => match reply {
+                Ok((_, Ok(served))) => return self.accept(job, source, served).await.0,
                 Ok(_) => return job,
                 Err(_) => {}
             },
@@ -195,23 +223,22 @@ impl<'a> Race<'a> {
             long_shots: others.len(),
             untried: holders.into_iter().chain(others).collect(),
             calls: Vec::new(),
-            replies: FuturesUnordered::new(),
             failed: Vec::new(),
             by_blocks: Vec::new(),
             next_start: now,
             crowd_until: now + CROWD_WAIT[usize::from(is_large)],
             deadline: now + CROWD_PATIENCE,
             is_probed: false,
-            is_hedged: is_large,
+            began: now,
+            hedge: if is_large { Hedge::Over } else { Hedge::Unplanned },
         }
     }
 
     /// Also says whether the job got any further.
     async fn run(mut self, mut job: Job) -> (Job, bool) {
         let (sources, log, mut advanced) = (&self.fetcher.sources, job.node(), false);
-        while let Some((source, reply)) = self.next_reply(&job).await {
-            let index = self.calls.iter().position(|call| call.source == source);
-            let Call { started, tasks, due, .. } = self.calls.remove(index.expect("it was called"));
+        while let Some((index, (source, reply))) = self.next_reply(&job).await {
+            let Call { started, tasks, due, .. } = self.calls.remove(index).0;
             let unread = reply.as_ref().map(Served::age).unwrap_or_default();
             let took = started.elapsed().saturating_sub(unread);
             self.next_start = Instant::now();
@@ -245,12 +272,21 @@ impl<'a> Race<'a> {
                     return (job, true);
                 }
                 Some(Progress::Full) => {
+                    let due = due + for_bytes(bytes);
                     latency.note_win(source, took, due);
+                    latency.note_job(job.breadth() > 0, started + took - self.began);
                     drop(latency);
                     self.fetcher.pace.lock().note(took);
                     self.fetcher.winners.lock().extend(self.is_large.then_some((log, source)));
-                    if let Some(first) = self.calls.first().filter(|it| it.started <= started) {
-                        sources.hear_out(first, self.replies);
+                    match self.calls.into_iter().next().filter(|it| it.0.started <= started) {
+                        Some((first, reply)) if bytes <= SMALL_REPLY_BYTES => {
+                            sources.hear_out(&first, reply)
+                        }
+                        Some((first, _)) => {
+                            let waited = started + took - first.started;
+                            sources.latency(self.is_large).note_reply(first.source, waited, due);
+                        }
+                        None => {}
                     }
                     return (job, true);
                 }
@@ -259,27 +295,34 @@ impl<'a> Race<'a> {
         if job.is_spent() {
             return (job, advanced);
         }
-        let silent: Vec<_> = self.calls.iter().map(|call| call.source).collect();
+        let calls = self.calls.into_iter().map(|(call, reply)| (call.source, reply));
+        let (silent, replies): (Vec<_>, FuturesUnordered<_>) = calls.unzip();
         let in_vain = silent.iter().chain(self.failed.iter().filter(|_| !advanced));
         self.fetcher.dead_ends.lock().extend(in_vain.map(|&source| (log, source)));
-        sources.note_ignored(silent, self.replies, self.is_large);
+        sources.note_ignored(silent, replies, self.is_large);
         (job, advanced)
     }
 
-    /// Starts calls as they fall due. None once no reply is worth waiting for.
-    async fn next_reply(&mut self, job: &Job) -> Option<Reply> {
-        let sources = &self.fetcher.sources;
+    /// Starts calls as they fall due. Gives a reply and the place of its call, or None once no reply is worth
+    /// waiting for.
+    async fn next_reply(&mut self, job: &Job) -> Option<(usize, Reply)> {
+        let Fetcher { sources, wave, .. } = self.fetcher;
+        let _out = wave.join();
         while !job.is_spent() {
             let now = Instant::now();
-            self.calls.iter_mut().for_each(Call::watch);
-            let working = self.calls.iter().filter(|call| call.is_late_and_up()).count();
+            self.calls.iter_mut().for_each(|(call, _)| call.watch());
+            let working = self.calls.iter().filter(|(call, _)| call.is_late_and_up()).count();
             let is_crowded = working > 0 && sources.latency(self.is_large).is_crowded();
-            if !is_crowded {
-                self.hedge(job);
+            let is_early = !wave.is_mostly_back();
+            if !is_crowded && !is_early && self.hedge(job) {
+                continue;
             }
             let is_patient = (is_crowded || working >= BUSY_HOLDERS) && now < self.deadline;
-            let is_waiting = self.calls.iter().any(|call| call.is_awaited(is_patient));
-            let is_put_off = now < self.next_start || (is_crowded && now < self.crowd_until);
+            let is_waiting = self.calls.iter().any(|(call, _)| call.is_awaited(is_patient));
+            let has_head_start = self.calls.last().is_some_and(|it| it.0.started < self.next_start);
+            let is_put_off = now < self.next_start
+                || (is_crowded || is_early && has_head_start && !self.is_large)
+                    && now < self.crowd_until;
             if !(is_waiting && is_put_off)
                 && let Some(source) = self.untried.pop_front()
             {
@@ -293,31 +336,53 @@ impl<'a> Race<'a> {
                 self.is_probed = true;
                 sources.probe(job.sources(), job.head());
             }
-            let wakes = self.all_late_at().into_iter().chain([self.next_start]);
-            let wake = wakes.filter(|&at| at > now).fold(now + LOOK_AGAIN, Instant::min);
-            if let Ok(reply) = timeout_at(wake, self.replies.next()).await {
-                return reply;
+            let hedge = match self.hedge {
+                Hedge::Planned(at) | Hedge::Out(_, at) => at,
+                Hedge::Unplanned | Hedge::Over => now,
+            };
+            let wakes = [hedge, self.next_start].into_iter().filter(|&at| at > now);
+            let is_held_back = is_early && hedge.min(self.next_start) < now;
+            let reply = poll_fn(|context| {
+                let mut replies = self.calls.iter_mut().map(|(_, reply)| reply).enumerate();
+                let ready = replies.find_map(|(at, it)| {
+                    Some(it.poll_unpin(context).map(|it| (at, it))).filter(Poll::is_ready)
+                });
+                ready.unwrap_or(Poll::Pending)
+            });
+            tokio::select! {
+                biased;
+                reply = reply => return Some(reply),
+                () = sleep_until(wakes.fold(now + LOOK_AGAIN, Instant::min)) => {}
+                () = wave.mostly_back(), if is_held_back => {}
             }
         }
         None
     }
 
-    /// Asks all remaining holders, if every call is late and the hedges are spare.
-    fn hedge(&mut self, job: &Job) {
-        if self.all_late_at().is_some_and(|at| at <= Instant::now()) {
-            self.is_hedged = true;
-            let holders = self.untried.len().saturating_sub(self.long_shots);
-            if self.fetcher.sources.latency(false).take_hedges(holders) {
-                for _ in 0..holders {
+    /// Begins the hedge or calls it off, if it is time. True if it did.
+    fn hedge(&mut self, job: &Job) -> bool {
+        let (sources, now) = (&self.fetcher.sources, Instant::now());
+        let holders = self.untried.len().saturating_sub(self.long_shots);
+        match (self.hedge, &self.calls[..]) {
+            (Hedge::Planned(at), [_]) if at <= now && holders > 0 => {
+                self.hedge = Hedge::Over;
+                if sources.latency(false).take_hedge() {
                     let source = self.untried.pop_front().expect("it was counted");
                     self.start(job, source, 1);
+                    self.hedge = Hedge::Out(source, now + self.calls[1].0.due);
                 }
+                true
             }
+            (Hedge::Out(source, until), [(first, _), (hedge, _)])
+                if until <= now && hedge.source == source && first.has_answered_ping() =>
+            {
+                self.hedge = Hedge::Over;
+                self.calls.pop();
+                self.untried.insert(holders, source);
+                true
+            }
+            _ => false,
         }
-    }
-
-    fn all_late_at(&self) -> Option<Instant> {
-        self.calls.iter().map(|call| call.started + call.due).max().filter(|_| !self.is_hedged)
     }
 
     /// A node that probably has no copy gets no head start.
@@ -332,12 +397,17 @@ impl<'a> Race<'a> {
         let tasks = request.tasks.len();
         debug!(log = job.node().0, source = source.0, tasks, ?head_start, "asked");
         let (client, blocks) = (sources.client().clone(), job.lacking_blocks());
-        self.replies.push(match self.by_blocks.contains(&source) {
-            true => Box::pin(read_blocks(client, source, job.node(), blocks)),
-            false => Box::pin(read(client, source, request, blocks)),
-        });
+        let reply = match self.by_blocks.contains(&source) {
+            true => read_blocks(client, source, job.node(), blocks).boxed(),
+            false => read(client, source, request, blocks).boxed(),
+        };
         self.next_start = call.started + head_start;
-        self.calls.push(call);
+        if self.calls.is_empty() && matches!(self.hedge, Hedge::Unplanned | Hedge::Planned(_)) {
+            let late = sources.latency(false).late_after(job.breadth() > 0).min(head_start);
+            self.hedge =
+                if late.is_zero() { Hedge::Unplanned } else { Hedge::Planned(call.started + late) };
+        }
+        self.calls.push((call, reply));
     }
 }
 

@@ -16,6 +16,13 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(256);
 const LEAST_DUE: Duration = Duration::from_millis(15);
 const FIRST_DUE: Duration = Duration::from_millis(100);
 const DUE_PER_TASK: Duration = Duration::from_micros(100);
+/// What it takes to find and send a byte of a reply.
+const DUE_PER_BYTE: Duration = Duration::from_nanos(100);
+/// No hedge goes out sooner, since timers and threads are about as late.
+const LEAST_LATE: Duration = Duration::from_millis(2);
+/// With these steps, an estimate settles where one sample in ten is above it.
+const STEP_UP: f64 = 1.09;
+const STEP_DOWN: f64 = 0.99;
 /// A correct node is often a little late. So one with a good record gets this much longer, unless
 /// hedges are spare.
 pub(crate) const GRACE: Duration = Duration::from_millis(60);
@@ -39,6 +46,8 @@ pub(crate) struct Latency {
     marks: HashMap<NodeId, u8>,
     /// Tracks the median reply, which 5% of slow nodes cannot move.
     typical: Option<Duration>,
+    /// Tracks the time within which nine in ten jobs get their reply: those that only confirm, and the others.
+    most_within: [Option<Duration>; 2],
     /// The nodes that are up and are late, with the number of such calls.
     late: HashMap<NodeId, usize>,
     /// The nodes called since an instant, and how many were called in the span before that.
@@ -62,6 +71,11 @@ struct Backoff {
 /// How long a node that is not busy takes at most for so many tasks.
 pub(crate) fn prompt(tasks: usize) -> Duration {
     Latency::default().due(tasks)
+}
+
+/// How much later a reply of this size is due.
+pub(crate) fn for_bytes(bytes: usize) -> Duration {
+    DUE_PER_BYTE * u32::try_from(bytes).unwrap_or(u32::MAX)
 }
 
 pub(crate) fn very_late(due: Duration) -> Duration {
@@ -100,14 +114,24 @@ impl Latency {
         }
     }
 
-    /// Takes so many spare hedges, if there are.
-    pub fn take_hedges(&mut self, hedges: usize) -> bool {
-        let owed = self.owed_calls + CALLS_PER_HEDGE * hedges as u32;
-        let are_spare = owed <= CALLS_PER_HEDGE * SAVED_HEDGES;
-        if are_spare {
-            self.owed_calls = owed;
-        }
-        are_spare
+    /// Takes a spare hedge, if there is one.
+    pub fn take_hedge(&mut self) -> bool {
+        let is_spare = self.owed_calls + CALLS_PER_HEDGE <= CALLS_PER_HEDGE * SAVED_HEDGES;
+        self.owed_calls += CALLS_PER_HEDGE * u32::from(is_spare);
+        is_spare
+    }
+
+    /// After how long a job's reply is later than most of its kind.
+    pub fn late_after(&self, is_heavy: bool) -> Duration {
+        self.most_within[usize::from(is_heavy)].unwrap_or(FIRST_DUE)
+    }
+
+    /// A job has got its reply after so long, from whichever source.
+    pub fn note_job(&mut self, is_heavy: bool, took: Duration) {
+        let known = &mut self.most_within[usize::from(is_heavy)];
+        let within = known.unwrap_or(FIRST_DUE.min(3 * took));
+        *known =
+            Some(within.mul_f64(if took > within { STEP_UP } else { STEP_DOWN }).max(LEAST_LATE));
     }
 
     /// Being only a little late never costs a node its whole head start.
@@ -219,6 +243,22 @@ mod tests {
     }
 
     #[test]
+    fn one_reply_in_ten_is_late_whatever_is_usual() {
+        for unit in [1, 20].map(Duration::from_millis) {
+            let mut latency = Latency::default();
+            let mut is_late = |sample: &u32| {
+                let took = unit * (1 + sample * 37 % 100);
+                let is_late = took > latency.late_after(false);
+                latency.note_job(false, took);
+                is_late
+            };
+            (0..1_000).for_each(|sample| _ = is_late(&sample));
+            assert!((80..=120).contains(&(0..1_000).filter(is_late).count()));
+            assert_eq!(latency.late_after(true), FIRST_DUE);
+        }
+    }
+
+    #[test]
     fn a_questions_pace_follows_most_of_its_replies() {
         let mut pace = Pace::default();
         let mut after = |took_ms: &[u64]| {
@@ -235,7 +275,7 @@ mod tests {
         let (mut latency, calls) = (Latency::default(), 80_000);
         let mut hedged = |call: &u32| {
             latency.call(NodeId(*call as u16), 1);
-            latency.take_hedges(1)
+            latency.take_hedge()
         };
         assert!((0..SAVED_HEDGES).all(|call| hedged(&call)));
         let hedges = (0..calls).filter(hedged).count() as u32;

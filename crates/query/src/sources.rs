@@ -1,7 +1,6 @@
 //! What an asker has learned of the nodes that it reads from: who is asked first, and how long each
 //! is waited for. All of its questions share it.
 
-use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -131,16 +130,10 @@ impl Sources {
 
     /// Lets a call that is no longer needed run on for a moment, to learn whether its node is slow or
     /// was only busy.
-    pub fn hear_out(
-        &self,
-        call: &Call,
-        replies: impl Stream<Item = Reply> + Unpin + Send + 'static,
-    ) {
+    pub fn hear_out(&self, call: &Call, reply: impl Future<Output = Reply> + Send + 'static) {
         let (sources, &Call { source, is_large, started, due, .. }) = (self.clone(), call);
-        let mut replies = replies.filter(move |(node, _)| ready(*node == source));
         tokio::spawn(async move {
-            if let Ok(Some((_, Ok(_)))) = timeout_at(started + very_late(due), replies.next()).await
-            {
+            if let Ok((_, Ok(_))) = timeout_at(started + very_late(due), reply).await {
                 sources.forgive(source);
             }
             sources.latency(is_large).note_reply(source, started.elapsed(), due);
@@ -192,6 +185,10 @@ impl Call<'_> {
 
     pub fn is_late_and_up(&self) -> bool {
         self.is_counted
+    }
+
+    pub fn has_answered_ping(&self) -> bool {
+        self.is_pinged && self.sources.client.silence(self.source).is_zero()
     }
 
     /// Pings the source once it is late, and counts it towards a crowd once it proves to be up.

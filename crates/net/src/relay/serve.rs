@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use foldhash::HashMap;
 use inquest_check::{Evidence, Question};
 use inquest_roster::{NodeId, decode, encode};
@@ -72,13 +72,13 @@ struct Open<H>(Arc<Connection<H>>);
 
 /// A message that holds its room until it has been sent.
 struct Charged {
-    bytes: Vec<u8>,
+    bytes: Bytes,
     _room: Taken,
 }
 
 impl Relay {
     pub fn new(client: Client) -> Self {
-        Self { client, wire: Wire::default(), room: SharedRoom::default(), lists: Arc::default() }
+        Self { client, wire: Wire::gathering(), room: SharedRoom::default(), lists: Arc::default() }
     }
 
     /// Serves one client, until it hangs up, breaks the protocol or reads too little.
@@ -153,7 +153,7 @@ impl<H: Host> Connection<H> {
             }
             (log, list) = (request.log(), List::asked_by(&request, node));
             if let Some(response) = self.host.at_hand(&request).or_else(|| self.lists.get(list?)) {
-                self.reply(number, &response, can_wait, None);
+                self.reply(number, response, can_wait, None);
                 return Ok(());
             }
         }
@@ -167,7 +167,7 @@ impl<H: Host> Connection<H> {
                 connection.lists.keep(list, asked, reply);
             }
             match reply {
-                Ok((reply, _)) => connection.reply(number, &reply, can_wait, log),
+                Ok((reply, _)) => connection.reply(number, reply, can_wait, log),
                 Err(CallError::Refused(refusal)) => connection.refuse(number, refusal),
                 Err(_) => _ = connection.send(&Down::Unreachable(number), &[]),
             }
@@ -188,14 +188,14 @@ impl<H: Host> Connection<H> {
         waiting.insert(what, task.abort_handle()).inspect(|earlier| earlier.abort());
     }
 
-    fn reply(&self, number: u32, reply: &[u8], can_wait: bool, log: Option<NodeId>) {
+    fn reply(&self, number: u32, reply: Bytes, can_wait: bool, log: Option<NodeId>) {
         let Some(room) = self.room.take(reply.len()) else {
             return self.refuse(number, Refusal::Busy);
         };
         self.host.note_reply(log, reply.len());
-        let message = Charged { bytes: message(&Down::Reply(number), reply), _room: room };
-        self.outbox
-            .push_counted_elsewhere(lane_for(reply.len(), can_wait), Bytes::from_owner(message));
+        let (lane, header) = (lane_for(reply.len(), can_wait), message(&Down::Reply(number), &[]));
+        let reply = Bytes::from_owner(Charged { bytes: reply, _room: room });
+        self.outbox.push_counted_elsewhere(lane, Bytes::from(header).chain(reply));
     }
 
     fn refuse(&self, number: u32, refusal: Refusal) {

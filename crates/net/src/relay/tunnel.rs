@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use foldhash::HashMap;
 use inquest_check::{Evidence, Question};
 use inquest_roster::NodeId;
@@ -240,7 +240,8 @@ impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         let Self { shared, number, lane } = *self;
         if shared.state.lock().waiting.remove(&number).is_some() {
-            shared.outbox.push_counted_elsewhere(lane, message(&Up::Cancel(number), &[]).into());
+            let cancel = Bytes::from(message(&Up::Cancel(number), &[]));
+            shared.outbox.push_counted_elsewhere(lane, cancel.chain(Bytes::new()));
         }
     }
 }

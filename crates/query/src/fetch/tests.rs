@@ -111,19 +111,49 @@ async fn a_late_owner_costs_one_wait_while_hedges_are_spare() {
     let sources = Sources::new(Client::new(rosters.clone(), key(OPERATOR)));
     let fetcher = Fetcher::new(sources, Lane::default(), Deadlines::starting_now().attempt());
     let job = first_job(&rosters);
+    fetcher.sources.latency(false).note_job(true, Duration::from_millis(2));
     let asked_once_late = async || {
         let mut race = Race::new(&fetcher, &job);
-        let owner = race.untried.pop_front().unwrap();
-        race.start(&job, owner, 0);
-        race.hedge(&job);
+        assert!(race.next_reply(&job).now_or_never().is_none());
         assert_eq!(race.calls.len(), 1);
-        tokio::time::advance(race.calls[0].due).await;
-        race.hedge(&job);
+        tokio::time::advance(fetcher.sources.latency(false).late_after(true)).await;
+        assert!(race.next_reply(&job).now_or_never().is_none());
         race.calls.len()
     };
-    assert_eq!(asked_once_late().await, usize::from(NODES));
-    while fetcher.sources.latency(false).take_hedges(1) {}
+    assert_eq!(asked_once_late().await, 2);
+
+    let mut others = Vec::from_iter((0..100).map(|_| fetcher.wave.join()));
+    assert_eq!(asked_once_late().await, 1, "the whole wave is late");
+    others.truncate(40);
+    assert_eq!(asked_once_late().await, 2);
+
+    while fetcher.sources.latency(false).take_hedge() {}
     assert_eq!(asked_once_late().await, 1);
+}
+
+#[tokio::test]
+async fn a_heavy_request_is_not_served_twice_at_once_by_a_hedge() {
+    let rosters = busy_fleet(&Arc::default()).await;
+    let sources = Sources::new(Client::new(rosters.clone(), key(OPERATOR)));
+    let fetcher = Fetcher::new(sources, Lane::default(), Deadlines::starting_now().attempt());
+    let (job, never) = (first_job(&rosters), Instant::now() + WORK);
+    let mut race = Race::new(&fetcher, &job);
+    let mut most = 0;
+    while race.hedge != Hedge::Over && Instant::now() < never {
+        race.next_start = never;
+        if let Hedge::Planned(at) = &mut race.hedge {
+            *at = race.began;
+        }
+        assert!(race.next_reply(&job).now_or_never().is_none());
+        most = most.max(race.calls.len());
+        tokio::time::sleep(LOOK_AGAIN).await;
+    }
+    assert_eq!((most, race.calls.len(), race.calls[0].0.source), (2, 1, job.node()));
+    assert_eq!(
+        race.untried.len(),
+        usize::from(NODES) - 1,
+        "the hedge's source is asked in its turn"
+    );
 }
 
 /// Asks nodes with empty logs, which pick no pages and say that they run this checker. Gives whether the
