@@ -256,6 +256,28 @@ fn evidence_that_needs_a_replaced_key_counts_against_that_key() {
 }
 
 #[test]
+fn a_gateway_cannot_accuse_a_node_with_a_key_that_the_client_knows_to_be_replaced() {
+    let mut stage = Stage::converged(&[(0, 1, 1)]);
+    let (head, root) = (stage.head(0), Hash::of("made up", &[]));
+    let forged = stage.nodes[0].signer.sign(Head { root, ..head.body });
+    let two_heads = Evidence::TwoHeads([head, forged].into());
+    let question = stage.question(Subject::Event { node: id(1), position: stage.held(1, ROUTE) });
+    let (mut walk, _) = stage.walk(question);
+    let beside_pages = walk.edited_proof(|node, excerpt| {
+        excerpt.evidence = (node == id(0)).then(|| two_heads.clone());
+    });
+    assert!(walk.know(KnownLie::check(two_heads, &stage.cluster).unwrap().into()));
+    let proofs = [beside_pages, walk.proof()];
+    let accuse = |stage: &Stage| {
+        let answers = proofs.each_ref().map(|it| it.check(&stage.cluster).unwrap().answer);
+        answers.map(|it| it.names_a_liar() || it.known_liars.is_some_and(|it| !it.is_empty()))
+    };
+    assert_eq!(accuse(&stage), [true; 2], "while the key is the node's");
+    rotate(&mut stage);
+    assert_eq!(accuse(&stage), [false; 2]);
+}
+
+#[test]
 fn a_reply_does_not_bring_in_what_a_replaced_key_admits() {
     let (mut stage, stolen) = rotated(&[(0, 1, 1)]);
     let page = stage.head(0).body.root_page().unwrap();

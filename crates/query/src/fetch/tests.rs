@@ -92,7 +92,9 @@ fn first_job(rosters: &Rosters) -> Job {
         Head { blocks: 1, end: 1, closed: Time(1_000_000_000), root: Hash([1; 32]), events: 0 };
     let mut walk = walk_under(head, rosters);
     assert!(walk.conclude().is_none());
-    walk.jobs().remove(0)
+    let mut job = walk.jobs().remove(0);
+    job.work();
+    job
 }
 
 #[tokio::test]
