@@ -118,7 +118,8 @@ async fn a_late_owner_costs_one_wait_while_hedges_are_spare() {
         let mut race = Race::new(&fetcher, &job);
         assert!(race.next_reply(&job).now_or_never().is_none());
         assert_eq!(race.calls.len(), 1);
-        tokio::time::advance(fetcher.sources.latency(false).late_after(true)).await;
+        let late = fetcher.sources.latency(false).late_after(true);
+        tokio::time::advance(late).await;
         assert!(race.next_reply(&job).now_or_never().is_none());
         race.calls.len()
     };
