@@ -141,6 +141,7 @@ pub struct Via {
 
 pub async fn run(command: Command, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     crate::admin::log_to_stderr()?;
+    crate::memory::allow_huge_pages_later();
     let (verb, query, Handling { save, via }) = command.into_query();
     let save = save.map(|path| Destination::new(&path, Kind::Answer)).transpose()?;
     match via.gateway(dir)? {

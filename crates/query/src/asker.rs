@@ -16,7 +16,7 @@ use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
 use tracing::{Instrument, debug, debug_span};
 
-use crate::lane::Lane;
+use crate::lane::{Lane, cores};
 use crate::leads::Leads;
 use crate::pinned::Pinned;
 use crate::seals::Seals;
@@ -97,7 +97,7 @@ impl Asker {
 
     /// Lets as many large questions run at once as a machine with this much memory has room and cores for.
     pub fn fitted_to(self, memory_bytes: usize) -> Self {
-        self.walker().budgets.grow_to_fit(memory_bytes as u64, rayon::current_num_threads());
+        self.walker().budgets.grow_to_fit(memory_bytes as u64, cores());
         self
     }
 

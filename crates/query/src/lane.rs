@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tracing::Instrument;
 
+pub(crate) use self::pool::cores;
 use self::pool::{Pool, Rank};
 use crate::stopwatch::{Phase, Stopwatch};
 
@@ -231,7 +232,6 @@ mod tests {
     use futures_util::FutureExt;
     use parking_lot::RwLock;
 
-    use super::pool::cores;
     use super::*;
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -21,9 +21,9 @@ use tokio::time::timeout;
 use super::{CONNECT_WAIT, Remote};
 
 /// A question takes about a dozen round trips. At this length they take as long as a second check.
-const NEAR: Duration = Duration::from_millis(5);
+const NEAR: Duration = Duration::from_millis(8);
 /// How long it tries for such a round trip, since either end may be busy for a moment.
-const MEASURE_FOR: Duration = Duration::from_millis(50);
+const MEASURE_FOR: Duration = Duration::from_millis(100);
 /// How long after a failed attempt the next is made.
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const FLUSH_WAIT: Duration = Duration::from_millis(500);

@@ -117,7 +117,7 @@ fn wait_for_work(queue: &mut MutexGuard<Queue>, bell: &Arc<Condvar>) {
     queue.woken -= 1;
 }
 
-pub(super) fn cores() -> usize {
+pub(crate) fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
