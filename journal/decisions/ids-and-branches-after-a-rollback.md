@@ -27,5 +27,5 @@ It costs roster format 5, which `recover` leaves out while a node runs 0.5.0. Tw
 
 ## Writes that only former keys vouch for
 
-Sequences 721997, 810655 and 9201617 leave a write as a gap until `recover --trust-tail`. In the first, the only way from a sealed head to its block is damaged in every copy. In the others, most signers of its seal have been retired or have new keys. Since 0.6.0 the first holds, and 810656 is pinned in place of the second.
+Sequences 721997, 810655 and 9201617 leave a write as a gap until `recover --trust-tail`. In the first, the only way from a sealed head to its block is damaged in every copy. In the others, most signers of its seal have been retired or have new keys. Since 0.6.0 the first holds. So does the second [in roster format 5](../runs/data-safety-on-format-5.md#sequence-810655), where other notaries sign that seal.
 Whoever holds the former keys can sign the same bytes, so taking them by default would let a thief give inputs. They are now among the manual's limits.
