@@ -27,14 +27,7 @@
 | `sim` 20000002028, 20000000222, 12000002272, 12000001894, 20000000248, 31000001695; `history` 5120013; sequences 413, 2442, 47427 | They pass now, and were never traced. |
 | `lab bench incident --nodes 1000 --rate 30 --window-s 20 --qps 3 --seconds 30`, 661207, on 0.5.0 | 17 of 90 answers were judged wrong in one run of three, and not kept. The benchmark dated a planted write by its last try, so a window could begin after it. That is mended, and is the likely cause. |
 | `lab bench incident` on 300 nodes, 831461, at `a59c6cc9` | On a saturated host, four `why`s found no change where the benchmark expected a route. The route may never have come. Untraced. |
-| `rr` 93000000121 | `effects` calls a route tested that a later change would have brought back anyway. Two more trials, with that change left out, did not mend it. |
-| `rr` 95000000296 | The outcome of a `why-not` does not fit its first cause. Untraced. |
-| `observed::sweep` 9200375, 778354; 778706; 9200040; 777649; 778806, 777021 | `why --from` calls a bystander tested (in the first, a limit lifted during a freeze); it omits a cause; `why-not` omits a source value that alone keeps the tuple away; it names a bystander; `effects` is wrong. The first and 9200040 are complete answers. Untraced. |
-| `observed::sweep` 9200046, 778534 | `why --gone` calls a bystander tested. In the first, a partial answer beside a blind feed, it is an older record of a ground. `doubt_obstacles` only covers the edges from absences. With the row above, 33 of 57,024 answers. |
-| `why` about an address, by hand | Where it falls back twice within a window, the headline has the first fallback, while the causes are those of the value at the end. |
-| `why-not` about a message from a paused node, by hand | Its cure has a `reconnect` whose reset is no cause, and an advert that could only loop is an untested one. |
-| `why`, read and not staged | A reset that kept a new offer away is omitted if the link was down both ways for over 5 s, and nothing of that key had stood on it. |
-| `why-not`, read and not staged | Over 16 nodes, under rules with no loop, it says `never_originated` of an input that only new links would bring. No notes tell of such inputs. |
+| `why-not` about a route that a paused node has yet to take, staged on six nodes | The cause, the message that waits for that node, is true and tested. Its cure also reconnects the next hop, and that reset has no vertex. |
 | Observed tables, read and not staged | A key that lags by several changes is `UNSEEN` if it goes and comes back, and `effects` then omits it. An edit that only time links is untested even if it is the only one. |
 
 ## Read or seen once, and not attempted
@@ -84,11 +77,6 @@
   The lead that `sim` 47000000816 lacked was mended by reading, since the seed now draws another story. No test pins `is_kept_after_its_cause`, or the order of leads on the screen.
   Leads behind a liar are followed a hop at a time, in up to 29 round trips.
 - Tests: `overload::a_runaway_rule…` timed out once on half a core. `test_a_node_cut_off_keeps_logging_and_confirms_later` failed 2 of 908 runs, once probably by the loop that ran it. `deploy/absences.rs` and `clocks.rs` have fixed waits.
-- The judges of causes accept more than in 0.5.0, and no doctored answer tests any of these:
-  - For `why-not`, a cause that mattered before a deadline stands for the clock, and the deadline is read from the answer's note.
-  - For `why`, a needed change later in the round, over a tick after the last that moved the value and after the key's last record, need only be a vertex.
-  - On observed tables, `why --from` may name an untested change without which a ban that was read would have stayed then. 8101886 passes partly by that.
-- The test of `--trust-tail` moved from sequence 810655 to 810656, since the first no longer gave the pinned result once clusters drew format 5. Its present result is not pinned.
 - `why-not` of a value that stood only because a liar dropped a better offer names the filter that ended it, but first shows a cure of three edits where one would do. Only `lab bench cost --nodes 100 --rate 30 --seed 1` has shown it.
 - Judges: [the review](runs/review-of-changed-judges-0.5.0.md) lists those that are still weaker than in 0.3.0.
 

@@ -108,6 +108,8 @@ pub(crate) struct WhyNot<'w> {
     widely_missing: usize,
     /// The caps that count if going back to when the tuple stood finds no cure.
     unrewound: inquest_sealed::cap::Limits,
+    /// An input that nobody is said to have given was not sought at every node.
+    has_unsearched_nodes: bool,
     /// A trial ran out of work. Unless the answer says so already, it gets a `LIMIT` line for that.
     is_cut_short: bool,
     /// The edges that link nothing to the question, since the complete answer may lack them.

@@ -145,7 +145,7 @@ pub struct Asked {
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     NeverOriginated,
-    /// Not since [`Answer::searched_from`]. It may have been withdrawn before that.
+    /// Not since [`Answer::searched_from`], or not at the nodes to which one of [`Answer::limits`] confines the search.
     NotOriginated,
     /// It was there before the window, and went away.
     Withdrawn,

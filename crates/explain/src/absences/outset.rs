@@ -14,6 +14,8 @@ use crate::draft::is_self_reported;
 use crate::graph::Graph;
 
 const CUT_SHORT: &str = "its trials ran out of work, so a cause may be missing or may not matter";
+const ONLY_LINKED: &str =
+    "only the nodes that links lead to were searched, so another may have the input";
 
 impl<'w> Graph<'w> {
     pub(crate) fn start_absent(&mut self, node: NodeId, asked: &'w Pattern) -> Option<()> {
@@ -241,7 +243,7 @@ impl<'w> Graph<'w> {
     }
 
     /// Whether a rule lacks a message, and takes its senders from a table of inputs.
-    fn could_be_rewired(&mut self, outset: &WhyNotStart) -> bool {
+    fn could_be_rewired(&mut self) -> bool {
         let names = self.cluster.latest_program();
         let is_wiring = |keys: &Pattern| {
             names
@@ -249,8 +251,7 @@ impl<'w> Graph<'w> {
                 .is_some_and(|it| it.columns.iter().any(|it| it.ty == Type::Node))
         };
         let is_incoming = |it: &Pattern| it.is_message() && !it.is_outgoing();
-        outset.fleet.len() <= SMALL_FLEET
-            && !self.why_not.sources.is_empty()
+        !self.why_not.sources.is_empty()
             && (0..self.vertices.len()).any(|at| {
                 let Id::Absent(node, keys) = self.vertices[at].id.clone() else { return false };
                 self.absence(node, &keys, Some(at)).is_some_and(|it| {
@@ -264,7 +265,14 @@ impl<'w> Graph<'w> {
     /// travels less far can have come from an excluded node only if a rule takes it from anyone, and from any other
     /// node only over a new link. No notes tell of that, so it is sought only in a small fleet.
     fn look_elsewhere(&mut self, outset: &WhyNotStart) -> Vec<(Reason, usize)> {
-        let may_be_anywhere = outset.is_recursive || self.could_be_rewired(outset);
+        let is_wired = !outset.is_recursive && self.could_be_rewired();
+        let may_be_anywhere = outset.is_recursive || is_wired && outset.fleet.len() <= SMALL_FLEET;
+        let asked_at = self.question.subject.about().0;
+        let first_at = self.why_not.reasons.first().map(|it| self.vertices[it.2].id.node());
+        if is_wired && !may_be_anywhere && first_at != asked_at {
+            self.why_not.has_unsearched_nodes = true;
+            self.trails.limits.insert(ONLY_LINKED.to_owned());
+        }
         let sources = self.why_not.sources.iter().filter_map(|&at| match &self.vertices[at].id {
             Id::Absent(node, input)
                 if may_be_anywhere || self.why_not.open_to.iter().any(|it| it != node) =>
@@ -275,7 +283,6 @@ impl<'w> Graph<'w> {
         });
         let sources: Vec<_> = sources.unique_by(|(_, input)| input.clone()).collect();
         let (first, mut found) = (self.vertices.len(), Vec::new());
-        let asked_at = self.question.subject.about().0;
         let mut fleet = outset.fleet.iter().copied().filter(|_| may_be_anywhere).collect_vec();
         if let Some(roster) = asked_at.and_then(|node| self.large_fleet(node, &outset.pattern)) {
             let noted =

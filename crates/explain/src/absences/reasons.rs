@@ -115,8 +115,9 @@ impl Graph<'_> {
         {
             return Vec::new();
         }
+        let is_partly_searched = self.unsearched.is_some() || self.why_not.has_unsearched_nodes;
         let qualified = |outcome| match outcome {
-            Outcome::NeverOriginated if self.unsearched.is_some() => Outcome::NotOriginated,
+            Outcome::NeverOriginated if is_partly_searched => Outcome::NotOriginated,
             outcome => outcome,
         };
         reasons.map(|&(_, outcome, at)| (qualified(outcome), at)).collect()

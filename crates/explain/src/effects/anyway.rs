@@ -12,8 +12,7 @@ impl Graph<'_> {
     /// Whether a removal follows from one that another change made first, and ends a tuple that only came
     /// in the race with that.
     pub(super) fn ends_what_a_rival_gave(&mut self, at: usize, removal: Place) -> Option<bool> {
-        let chain = std::iter::successors(Some(at), |&at| self.vertices[at].trigger);
-        let first = self.place_of(chain.take(self.vertices.len()).last()?)?;
+        let first = self.place_of(self.first_of_triggers(at)?)?;
         let (time, began) = (self.step_at(at)?.record.time, self.undoable_root()?.1.time);
         (time < began || self.trails.onward.inevitable.contains(&first)).then_some(())?;
         let Cause::Rule { replaces, .. } = self.ground(removal).ok()?.entry.event()?.cause else {

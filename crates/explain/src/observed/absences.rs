@@ -384,6 +384,10 @@ impl<'w> Inquiry<'_, 'w> {
         let came = earlier.and_then(|(removal, all)| {
             all.into_iter().rfind(|it| it.it.position < removal.it.position)
         });
+        // That is enough only if the tuple would do further up.
+        let came = came.filter(|_| {
+            self.aside(|this| removal.and_then(|it| this.would_fail(at, it))) != Some(true)
+        });
         let is_new = |row: &Lifetime| came.is_some_and(|came| row.start.it.seen() > came.it.seen());
         let rows = failed.into_iter().max_set_by_key(is_new).into_iter().map(|it| it.start);
         // Of a clock and a deadline that it has passed, the cause is the deadline.

@@ -189,6 +189,13 @@ impl<'w> Inquiry<'_, 'w> {
             if account.trigger.is_some_and(|it| ends_here(change, it) && !account.is_by_default) {
                 gaps.retain(|gap| gap.node == change.node);
             }
+            // A change that was held up may have been overwritten while it waited.
+            for held in &account.held {
+                let key = self.program.pattern_of_key(held.it.tuple.key());
+                let doubt =
+                    |this: &mut Self| key.map(|it| this.doubt(held.node, &it, (at, at), None));
+                gaps.extend(self.quietly(doubt).1);
+            }
             if account.basis == Basis::Unexplained && gaps.is_empty() && after_ms == Some(AFTER_MS)
             {
                 after_ms = Some(PATIENCE_MS);

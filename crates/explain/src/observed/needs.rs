@@ -28,13 +28,17 @@ impl<'w> Inquiry<'_, 'w> {
     pub fn follow_needs(&mut self, root: usize) {
         let since = self.start_of_difference(root).unwrap_or(self.scope.from);
         let (mut open, mut met, mut causes) = (vec![root], HashSet::default(), Vec::new());
+        // The removals whose tuples would no longer bring the root's back, since something else has shut their way.
+        let mut outdone = HashSet::default();
         while let Some(at) = open.pop() {
             let change = self.observation(at).filter(|it| is_seen_since(it, since));
             let Some(change) = change.filter(|_| met.insert(at)) else { continue };
             let support = self.found.supports.get(&at).cloned();
             let mut needs = match &support {
                 Some(support) => self.needs_to_come(support, (since, change.it.seen())),
-                None => self.needs_to_go(at, change, since).unwrap_or_default(),
+                None => {
+                    self.needs_to_go(at, change, since, outdone.contains(&at)).unwrap_or_default()
+                }
             };
             let trigger = self.graph.vertices[at].trigger;
             let led = trigger.iter().chain(self.found.holds.get(&at).into_iter().flatten());
@@ -55,6 +59,9 @@ impl<'w> Inquiry<'_, 'w> {
                 if is_in_doubt && support.is_none() && trigger != Some(vertex) {
                     self.found.unproven.insert((at, vertex));
                 }
+                if outdone.contains(&at) || self.is_outdone(at, change, need) == Some(true) {
+                    outdone.insert(vertex);
+                }
                 let cause = self.follow_trail(vertex, need);
                 let cause = cause.filter(|&it| !self.has_passed(it, root));
                 causes.extend(cause.filter(|&it| self.only_comes_back(it, since) != Some(true)));
@@ -74,7 +81,7 @@ impl<'w> Inquiry<'_, 'w> {
                 .causes
                 .clone()
                 .into_iter()
-                .filter(|it| causes.iter().any(|other| other != it))
+                .filter(|it| !outdone.is_empty() || causes.iter().any(|other| other != it))
             {
                 let is_undone = self.was_undone(at, self.scope.to) == Some(true);
                 self.found.failed.extend(is_undone.then_some(at));
@@ -164,16 +171,16 @@ impl<'w> Inquiry<'_, 'w> {
         at: usize,
         removal: NodeObservation<'w>,
         since: Time,
+        is_outdone: bool,
     ) -> Option<Vec<NodeObservation<'w>>> {
         let it = removal.it;
         let key = self.program.pattern_of_key(it.tuple.key())?;
         (!it.present && it.stamp.cites.is_empty()).then_some(())?;
         let old = self.value_before(removal, since)??;
-        let name = self.found.bases.get(&at).and_then(|it| it.1);
-        let rule = self.grounding(&key).find(|rule| name == Some(&*rule.name) && !rule.is_origin());
-        let mut needs = self.aside(|this| this.lifts(at, old, (since, it.seen())));
-        let lost =
-            rule.map(|rule| self.aside(|this| this.losses(at, (rule, &key), removal, since)));
+        let mut needs = self.lifts(at, old, (since, it.seen()));
+        let lost = self.rule_of_removal(at, &key).map(|rule| {
+            self.aside(|this| this.losses(at, (rule, &key), removal, since, is_outdone))
+        });
         for (loss, is_backup) in lost.unwrap_or_default() {
             // The rules know no preferences, so they cannot say that the key would have taken it.
             match is_backup {
@@ -183,6 +190,33 @@ impl<'w> Inquiry<'_, 'w> {
             }
         }
         Some(needs)
+    }
+
+    fn rule_of_removal(&self, at: usize, key: &Pattern) -> Option<&'w Explanation> {
+        let name = self.found.bases.get(&at)?.1?;
+        self.grounding(key).find(|rule| *rule.name == *name && !rule.is_origin())
+    }
+
+    /// Whether a tuple that went with a `ground` would stay away at the window's end, even with that back.
+    fn is_outdone(
+        &mut self,
+        at: usize,
+        removal: NodeObservation<'w>,
+        ground: NodeObservation<'w>,
+    ) -> Option<bool> {
+        (!removal.it.present && !ground.it.present).then_some(())?;
+        let (node, tuple) = (removal.node, self.program.pattern_of(removal.it.subject())?);
+        let rule = self.rule_of_removal(at, &tuple.keys_only())?;
+        let value = Lifetime { start: self.previous(ground)?, end: None };
+        let [then, now] = [ground.it.seen(), self.scope.to].map(|time| {
+            let branches = self.aside(|this| {
+                this.search(node, time, Some(at), |program, seen| {
+                    program.explain(rule, node, &tuple, &mut Restored { seen, value })
+                })
+            });
+            branches.iter().any(|it| matches!(it, Branch::Holds { .. }))
+        });
+        Some(then && !now)
     }
 
     /// Whether the trail of a change comes to the vertex `at`, or to one that rests on it. A feed
@@ -208,7 +242,8 @@ impl<'w> Inquiry<'_, 'w> {
         (since, to): (Time, Time),
     ) -> Vec<NodeObservation<'w>> {
         let came = tuple.it.seen().max(self.scope.cutoff());
-        let Some(mut support) = self.account_for_state(tuple, came, at).support else {
+        let Some(mut support) = self.aside(|this| this.account_for_state(tuple, came, at).support)
+        else {
             return Vec::new();
         };
         for (place, ground) in support.grounds.clone().into_iter().enumerate() {
@@ -216,7 +251,22 @@ impl<'w> Inquiry<'_, 'w> {
             let now = now.filter(|it| support.holds_with(self.program, ground, Some(&it.it.tuple)));
             support.grounds[place] = now.unwrap_or(ground);
         }
-        self.needs_to_come(&support, (since, to))
+        let (program, carriers) = (self.program, support.carriers(self.program));
+        let mut lifts = self.aside(|this| this.needs_to_come(&support, (since, to)));
+        for &gate in support.grounds.iter().filter(|it| !it.is_among(&carriers)) {
+            let old = self.value_before(gate, since).flatten();
+            let compared = old
+                .zip(program.pattern_of_key(tuple.it.tuple.key()))
+                .map(|(old, head)| support.compared(program, &head, (gate, &old.it.tuple)));
+            // A limit on the carrier's value keeps no removal back.
+            if compared.iter().flatten().any(|it| it.is_among(&carriers)) {
+                lifts.retain(|it| !it.has_key_of(&gate));
+            } else if let Some(key) = program.pattern_of_key(gate.it.tuple.key()) {
+                self.doubt(gate.node, &key, (since, since), Some(at));
+            }
+        }
+        support.negated.iter().for_each(|it| self.doubt(tuple.node, it, (since, since), Some(at)));
+        lifts
     }
 
     /// What left a rule nothing to give a key when that went, and what has kept it away since.
@@ -226,12 +276,13 @@ impl<'w> Inquiry<'_, 'w> {
         (rule, key): (&Explanation, &Pattern),
         removal: NodeObservation<'w>,
         since: Time,
+        is_outdone: bool,
     ) -> Vec<(NodeObservation<'w>, bool)> {
         let (node, went) = (removal.node, removal.it.seen());
         let mut lost = self.lost_grounds(at, (rule, key), node, (since, went));
         let root = self.graph.root.and_then(|it| self.observation(it));
         // After the root, only what keeps the very same tuple away is known to keep the root's away too.
-        let same = self.program.pattern_of(removal.it.subject());
+        let same = self.program.pattern_of(removal.it.subject()).filter(|_| !is_outdone);
         let last = root.filter(|it| !it.it.present && since <= self.scope.from).and(same.as_ref());
         let times = root.map(|it| (it.it.seen(), key)).into_iter();
         for (end, head) in times.chain(last.map(|it| (self.scope.to, it))) {

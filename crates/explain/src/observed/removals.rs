@@ -25,7 +25,7 @@ impl<'w> Inquiry<'_, 'w> {
     }
 
     /// Whether a condition would turn the tuple down, or what follows from it. None if that cannot be told.
-    fn would_fail(&mut self, mut at: usize, removal: NodeObservation<'w>) -> Option<bool> {
+    pub fn would_fail(&mut self, mut at: usize, removal: NodeObservation<'w>) -> Option<bool> {
         let (program, to) = (self.program, self.scope.to);
         let (mut holder, mut tuple) = (removal.node, removal.it.before.clone()?);
         loop {

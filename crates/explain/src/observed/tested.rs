@@ -31,8 +31,7 @@ impl Inquiry<'_, '_> {
             self.found.failed.extend(is_undone.then_some(at));
         }
         let vertices = self.graph.vertices.iter().enumerate();
-        let states = vertices.filter(|it| matches!(it.1.body, Body::Absence));
-        let edges = states.flat_map(|(at, it)| it.next.iter().map(move |&next| (at, next)));
+        let edges = vertices.flat_map(|(at, it)| it.next.iter().map(move |&next| (at, next)));
         for (at, next) in Vec::from_iter(edges) {
             let (Some(obstacle), to) = (self.observation(next), self.scope.to) else { continue };
             let doubts =
@@ -45,7 +44,8 @@ impl Inquiry<'_, '_> {
     pub fn test_causes(&mut self) {
         self.doubt_obstacles();
         let found = &self.found;
-        let guesses = HashSet::from_iter(found.guesses.iter().copied());
+        let unknown = found.bases.iter().filter(|it| it.1.0 == Basis::Unknown).map(|it| it.0);
+        let guesses = HashSet::from_iter(found.guesses.iter().chain(unknown).copied());
         let starts = self.graph.starts.iter().filter(|it| !found.passing.contains(it));
         let mut open = Vec::from_iter(self.graph.root.iter().chain(starts).copied());
         let mut reached = HashSet::from_iter(open.iter().copied());

@@ -46,15 +46,11 @@ impl<'w> Support<'w> {
     pub fn compared(
         &self,
         program: &Program,
-        tuple: &Tuple,
+        head: &Pattern,
         (ground, value): (NodeObservation, &Tuple),
     ) -> Vec<NodeObservation<'w>> {
-        let (Some(head), given) =
-            (program.pattern_of(tuple), &mut self.given(&[(ground, Some(value))]))
-        else {
-            return Vec::new();
-        };
-        let branches = program.hindrances(self.rule, self.tuple.node, &head, given).into_iter();
+        let given = &mut self.given(&[(ground, Some(value))]);
+        let branches = program.hindrances(self.rule, self.tuple.node, head, given).into_iter();
         let places =
             branches.flat_map(|it| if let Branch::Fails { on } = it { on } else { Vec::new() });
         places.map(|place| self.grounds[place]).collect()

@@ -127,7 +127,8 @@ impl Graph<'_> {
                 let bursts = self.trails.bursts.iter().flat_map(|bursts| &bursts.latest);
                 answer.bursts = Some(bursts.map(|burst| self.burst(burst, ids)).collect());
                 let net_change = self.trails.bursts.and_then(|bursts| bursts.net_change.as_ref());
-                answer.net_change = net_change.map(|net| self.burst(net, ids));
+                let latest = answer.bursts.as_deref().unwrap_or_default();
+                answer.net_change = net_change.map(|net| to_the_end(self.burst(net, ids), latest));
                 answer.more_bursts = self.trails.bursts.is_some_and(|bursts| bursts.more);
                 let in_flight = self.trails.in_flight.iter();
                 answer.in_flight = in_flight.filter_map(|&at| self.news(at, ids)).collect();
@@ -224,5 +225,21 @@ impl Graph<'_> {
             self_reported: wait.is_self_reported,
             work: wait.work.map(work),
         }
+    }
+}
+
+/// A net change is that of one key. An address may have gone on from it to yet another prefix, in the `latest` bursts.
+fn to_the_end(net: answer::Burst, latest: &[answer::Burst]) -> answer::Burst {
+    let Some(last) = latest.first().filter(|it| it.after != net.after).cloned() else { return net };
+    let later = || latest.iter().take_while(|it| it.last != net.last);
+    let causes = net.causes.iter().chain(later().flat_map(|it| &it.causes)).unique().cloned();
+    answer::Burst {
+        changes: net.changes + later().map(|it| it.changes).sum::<u64>(),
+        causes: causes.collect(),
+        to: last.to,
+        last: last.last,
+        after: last.after,
+        sentence_after: last.sentence_after,
+        ..net
     }
 }

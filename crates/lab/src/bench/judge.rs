@@ -6,11 +6,12 @@ use std::sync::Arc;
 use inquest_check::answer::{Answer, Burst, Kind, Outcome, Status, Vertex};
 use inquest_check::{FaultKind, Question, Row, Subject};
 use inquest_roster::{COPIES, NodeId, Rosters, Time};
+use inquest_rules::Pattern;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use super::sighting::Sighting;
-use crate::cluster::Lab;
+use crate::cluster::{Lab, node_id};
 use crate::lies;
 use crate::orders::Usage;
 
@@ -233,13 +234,33 @@ impl Truth {
             |name| self.misleader(name).is_some_and(|it| expected.reached.contains(&it));
         match false_steps.find(|fault| is_reached(&fault.node)) {
             _ if expected.is_a_lead(answer) => Verdict::Lead,
-            _ if expected.is_hidden_by_a_made_up_prefix(answer) => Verdict::Stopped,
+            _ if self.is_hidden_by_a_made_up_prefix(case, answer) => Verdict::Stopped,
             Some(fault) if answer.complete => Verdict::Wrong(format!(
                 "correct logs lead from {} to the cause, and it is not shown as a lead",
                 fault.node
             )),
             _ => Verdict::Stopped,
         }
+    }
+
+    /// Whether a `why` about an address ends with a route through a liar, to a part of the planted prefix that nobody
+    /// was given. The address has that value whatever became of the planted prefix.
+    fn is_hidden_by_a_made_up_prefix(&self, case: &Case, answer: &Answer) -> bool {
+        let prefix_in = |text: &str| words(text).find_map(|it| it.parse::<IpNet>().ok());
+        let (Expected { topic, given, .. }, asked) =
+            (&case.expected, case.question.subject.about().1);
+        let root = answer.vertices.iter().find(|it| answer.root.as_ref() == Some(&it.id));
+        let root = root.filter(|it| {
+            matches!(it.kind, Kind::Appear | Kind::Replace)
+                && asked.is_some_and(Pattern::address)
+                && words(&it.tuple).any(|hop| self.misleader(hop).is_some())
+        });
+        let held = root.and_then(|it| prefix_in(&it.tuple));
+        topic.as_deref().and_then(prefix_in).zip(held).is_some_and(|(planted, held)| {
+            planted != held
+                && planted.contains(&held)
+                && given.iter().all(|it| prefix_in(&it.tuple) != Some(held))
+        })
     }
 
     /// Whether the trail itself ends at a real liar or outage. One beside it excuses nothing.
@@ -252,8 +273,8 @@ impl Truth {
         let is_all_trail =
             answer.root.is_none() || matches!(question.subject, Subject::Effects { .. });
         let is_end = |vertex: &Vertex| {
-            let mut words = vertex.tuple.split(|c: char| !c.is_alphanumeric() && c != '-');
-            misleads(&vertex.node) || vertex.kind == Kind::Reset && words.any(is_trouble)
+            misleads(&vertex.node)
+                || vertex.kind == Kind::Reset && words(&vertex.tuple).any(is_trouble)
         };
         let mut root_causes =
             answer.vertices.iter().filter(|vertex| answer.root_causes.contains(&vertex.id));
@@ -333,21 +354,6 @@ impl Expected {
         Ok(())
     }
 
-    /// Whether a `why` about an address ends with a part of the planted prefix that nobody was given, so that a liar
-    /// has made it up. The address has that value whatever became of the planted prefix.
-    fn is_hidden_by_a_made_up_prefix(&self, answer: &Answer) -> bool {
-        let prefix_in =
-            |text: &str| text.split(['(', ',', ')']).find_map(|it| it.trim().parse::<IpNet>().ok());
-        let root = answer.vertices.iter().find(|it| answer.root.as_ref() == Some(&it.id));
-        let held = root.filter(|it| matches!(it.kind, Kind::Appear | Kind::Replace));
-        let held = held.and_then(|it| prefix_in(&it.tuple));
-        self.topic.as_deref().and_then(prefix_in).zip(held).is_some_and(|(planted, held)| {
-            planted != held
-                && planted.contains(&held)
-                && self.given.iter().all(|it| prefix_in(&it.tuple) != Some(held))
-        })
-    }
-
     /// Whether a burst took an address from the planted prefix to another.
     fn is_loss_of_topic(&self, burst: &Burst) -> bool {
         let is_topic = |tuple: &String| self.topic.as_ref().is_some_and(|it| tuple.contains(it));
@@ -390,4 +396,18 @@ impl Mark {
         };
         Self { node: vertex.node.clone(), kind: vertex.kind, tuple }
     }
+}
+
+/// The names and prefixes in a tuple.
+fn words(tuple: &str) -> impl Iterator<Item = &str> {
+    tuple.split(|it: char| !it.is_alphanumeric() && !"-./".contains(it))
+}
+
+/// Whether no correct log can have news for a liar, since each peer that would tell it is known to route through one.
+/// `paths` are those that the peers hold, if they have said.
+pub fn is_out_of_reach<'a>(
+    mut paths: impl Iterator<Item = Option<&'a [usize]>>,
+    misleads: impl Fn(NodeId) -> bool,
+) -> bool {
+    paths.all(|path| path.is_some_and(|it| it.iter().any(|&hop| misleads(node_id(hop)))))
 }

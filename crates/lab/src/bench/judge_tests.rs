@@ -8,7 +8,7 @@ use inquest_net::Dir;
 use inquest_roster::{NodeId, Time};
 use inquest_rules::{Program, ROUTING};
 
-use super::judge::{Breaches, Case, Expected, Mark, Truth, Verdict};
+use super::judge::{Breaches, Case, Expected, Mark, Truth, Verdict, is_out_of_reach};
 use crate::cluster::{Blueprint, Lab};
 use crate::lies;
 use crate::orders::Usage;
@@ -31,13 +31,10 @@ fn judged_by(
     demand: impl FnOnce(&mut Expected),
     spoil: impl FnOnce(&mut Answer),
 ) -> (Verdict, Breaches) {
-    let folder = tempfile::tempdir().unwrap();
-    let dir = Dir::new(folder.path());
-    Blueprint::standard(Topology::scale_free(8, 0), 0).write(&dir).unwrap();
     let mut usage = vec![Usage::default(); 8];
     (usage[1].lies, usage[2].lies) = (vec![lies::Kind::Stonewall], vec![lies::Kind::FalseSend]);
     let usage: Vec<_> = usage.into_iter().map(Some).collect();
-    let mut truth = Truth::new(&Lab::open(&dir).unwrap(), &usage);
+    let mut truth = Truth::new(&lab(), &usage);
     truth.forged.insert(FORGED.into());
 
     let cause = Mark { node: "r-0".into(), kind: Kind::Input, tuple: CAUSE.into() };
@@ -59,6 +56,13 @@ fn judged_by(
     let mut answer = Answer { complete: true, root, root_causes, vertices, ..Answer::default() };
     spoil(&mut answer);
     truth.judge(&Case { question, expected }, &answer)
+}
+
+fn lab() -> Lab {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = Dir::new(folder.path());
+    Blueprint::standard(Topology::scale_free(8, 0), 0).write(&dir).unwrap();
+    Lab::open(&dir).unwrap()
 }
 
 fn cut_at(node: &str) -> impl FnOnce(&mut Answer) {
@@ -102,7 +106,7 @@ fn a_liar_beside_the_trail_does_not_excuse_a_missing_cause() {
 
 #[test]
 fn only_a_made_up_part_of_the_planted_prefix_excuses_a_missing_lead() {
-    let ending_with = |held: &str| {
+    let ending_with = |asked: &str, held: &str, hop: &str| {
         let demand = |it: &mut Expected| {
             let tuple = "originate(240.0.0.8/29)".into();
             it.given = Arc::new([Mark { tuple, ..it.any_root_cause[0].clone() }].into());
@@ -110,16 +114,37 @@ fn only_a_made_up_part_of_the_planted_prefix_excuses_a_missing_lead() {
         };
         let spoil = |answer: &mut Answer| {
             let root = &mut answer.vertices[0];
-            (root.kind, root.tuple) = (Kind::Replace, format!("route({held}, r-2, 1, [r-0, r-2])"));
+            (root.kind, root.tuple) =
+                (Kind::Replace, format!("route({held}, {hop}, 1, [r-0, {hop}])"));
             answer.root_causes.clear();
             answer.faults.push(Accusation { on_trigger_path: true, ..accused("r-2") });
         };
-        judged_by(Subject::Event { node: NodeId(0), position: 0 }, demand, spoil).0
+        let (program, roster) = (Program::parse(ROUTING).unwrap(), &lab().rosters);
+        let pattern = program.parse_pattern(&format!("route({asked})"), roster.latest()).unwrap();
+        judged_by(Subject::Burst { node: NodeId(0), pattern }, demand, spoil).0
     };
-    assert_eq!(ending_with("240.0.0.0/29"), Verdict::Stopped);
+    let lacks_a_lead = |it| matches!(it, Verdict::Wrong(it) if it.contains("lead"));
+    assert_eq!(ending_with("240.0.0.1", "240.0.0.0/29", "r-2"), Verdict::Stopped);
     for held in ["240.0.0.0/28", "240.0.0.8/29", "241.0.0.0/29", "240.0.0.0/27"] {
-        assert!(matches!(ending_with(held), Verdict::Wrong(it) if it.contains("lead")), "{held}");
+        assert!(lacks_a_lead(ending_with("240.0.0.1", held, "r-2")), "{held}");
     }
+    assert!(
+        lacks_a_lead(ending_with("240.0.0.1", "240.0.0.0/29", "r-3")),
+        "no liar is on its path"
+    );
+    assert!(
+        lacks_a_lead(ending_with("240.0.0.0/28", "240.0.0.0/29", "r-2")),
+        "nothing hides a prefix"
+    );
+}
+
+#[test]
+fn one_peer_that_is_silent_or_avoids_the_liars_keeps_a_liar_in_reach() {
+    let is_out =
+        |paths: [Option<&[usize]>; 2]| is_out_of_reach(paths.into_iter(), |it| it == NodeId(2));
+    assert!(is_out([Some(&[1, 2]), Some(&[3, 1, 2, 0])]));
+    assert!(!is_out([Some(&[1, 2]), Some(&[3, 0])]));
+    assert!(!is_out([Some(&[1, 2]), None]));
 }
 
 #[test]

@@ -95,7 +95,7 @@ pub(super) fn runner_up(vertex: &Vertex) -> Option<String> {
 pub fn outcome(outcome: Outcome) -> &'static str {
     match outcome {
         Outcome::NeverOriginated => "never originated",
-        Outcome::NotOriginated => "not originated lately",
+        Outcome::NotOriginated => "not originated, as far as was searched",
         Outcome::Withdrawn => "it was taken away earlier",
         Outcome::Filtered => "filtered or blocked",
         Outcome::NeverSent => "never sent though owed",

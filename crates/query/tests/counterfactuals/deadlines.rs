@@ -299,7 +299,7 @@ fn schedule(before: &str, after: &str) -> String {
     SCHEDULE.to_owned() + &(1..20).map(second).join("")
 }
 
-fn answer(story: &str, question: &str) -> Answer {
+pub fn answer(story: &str, question: &str) -> Answer {
     answers(story, &[question]).remove(0)
 }
 
@@ -310,7 +310,7 @@ fn answers(story: &str, questions: &[&str]) -> Vec<Answer> {
     answers.inspect(|it| assert!(it.is_clean(), "{}", screen(it))).collect()
 }
 
-fn causes(answer: &Answer) -> Vec<String> {
+pub fn causes(answer: &Answer) -> Vec<String> {
     let vertex = |id: &String| answer.vertices.iter().find(|it| it.id == *id).unwrap();
     answer
         .root_causes

@@ -21,6 +21,7 @@ mod stage;
 mod sweep;
 mod syntax;
 mod universe;
+mod unsettled;
 mod verbs;
 
 use std::path::PathBuf;

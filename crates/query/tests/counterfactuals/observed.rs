@@ -46,6 +46,9 @@ fn judge_seeds(seeds: Range<u64>) {
     let [partial, marked] =
         [Grade::Partial, Grade::Marked].map(|it| right.iter().filter(|own| **own == it).count());
     println!("{partial} of the right ones have a gap for a doubt, and {marked} an untested cause");
+    for (seed, mistake) in &wrong {
+        println!("seed {seed}: {}", mistake.kind);
+    }
     for (kind, finds) in wrong.iter().into_group_map_by(|(_, mistake)| mistake.kind) {
         let (seed, shortest) = finds.iter().min_by_key(|(_, it)| it.detail.len()).unwrap();
         println!("\n{} times {kind}, as on seed {seed}: {}", finds.len(), shortest.detail);
@@ -92,6 +95,23 @@ fn a_hold_is_neither_invented_nor_missed() {
 #[test]
 fn a_second_gate_does_not_hide_what_a_change_did() {
     for seed in [8_101_083, 8_101_886] {
+        assert_story(seed, Noise::draw(seed));
+    }
+}
+
+/// A limit is lifted during a freeze, a second gate shuts behind the first, a value that another limit turns down
+/// further up, and two new values that do not fit one another.
+#[test]
+fn a_change_is_tried_with_all_that_changed_beside_it() {
+    for seed in [9_200_375, 778_354, 9_200_040, 778_806] {
+        assert_story(seed, Noise::draw(seed));
+    }
+}
+
+/// The feed of a ground, of a gate or of a change that was held up has gone blind.
+#[test]
+fn what_a_blind_feed_saw_last_is_not_taken_to_stand() {
+    for seed in [777_649, 9_200_046, 778_534, 778_706, 777_021, 57_200_290] {
         assert_story(seed, Noise::draw(seed));
     }
 }

@@ -230,6 +230,18 @@ impl<'w> Past<'w> {
                     && !((was_heard || reset.is_some()) && self.ran_on(graph, node, peer, it))
             })
             && (was_heard || self.was_running(graph, peer));
+        // To follow a peer that may have been cut off would change the answer once it is back.
+        if let Some(reset) = reset.as_ref().filter(|it| !is_followed && !is_exclusion(it))
+            && !was_heard
+            && graph.sealed_until(peer) >= Some(self.period.until)
+            && graph.seal.row(peer).is_some_and(|it| !it.was_late(reset.time, reset.time))
+        {
+            let [own, other] = [node, peer].map(|it| graph.cluster.roster().name(it));
+            self.limits.insert(format!(
+                "{own} gave {other} up at {}, and what {other} would have sent since was not weighed, so that reset may be a cause",
+                reset.time
+            ));
+        }
         Ok(Link { reset: reset.as_ref().filter(|_| is_followed || was_heard), is_followed })
     }
 

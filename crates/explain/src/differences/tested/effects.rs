@@ -164,6 +164,12 @@ impl<'w> Graph<'w> {
         self.undoable_root().is_none() && is_needed() == Some(true)
     }
 
+    /// Where the chain of triggers to a vertex begins. That is the root, unless another change set it off.
+    pub(crate) fn first_of_triggers(&self, at: usize) -> Option<usize> {
+        let chain = std::iter::successors(Some(at), |&at| self.vertices[at].trigger);
+        chain.take(self.vertices.len()).last()
+    }
+
     /// One for each vertex.
     fn try_around_root(&mut self) -> Option<Vec<Tried>> {
         let AroundRoot { mut trials, root, past } =
@@ -202,14 +208,20 @@ impl<'w> Graph<'w> {
         for (index, &(at, node, event)) in covered.iter().enumerate() {
             let [in_fact, alone @ ..] = stands.map(|pair| pair.map(|it| it[index]));
             // A receive does not say what it replaced, but its send does.
-            let first = self.step_at(firsts[&(node, event.tuple.key())])?;
+            let first_at = firsts[&(node, event.tuple.key())];
+            let first = self.step_at(first_at)?;
+            // What took the value away is not what has brought it back.
+            let is_brought_back = || {
+                let [took, brought] = [first_at, at].map(|it| self.first_of_triggers(it));
+                took != brought && brought != self.root
+            };
             let may_return = message_in(&first.record).is_some()
                 || first.before.as_ref() == event.present.then_some(&event.tuple);
             tried[at] = match (in_fact, alone.contains(&[false, true])) {
                 ([true, true], _) if self.step_at(at)?.record.time < began => Tried::Anyway,
                 ([true, true], true) => Tried::Shared,
                 ([false, true], _) | (_, true) => Tried::Needed,
-                ([true, true], _) if !may_return => Tried::Anyway,
+                ([true, true], _) if !may_return || is_brought_back() => Tried::Anyway,
                 _ => Tried::Unknown,
             };
         }

@@ -35,7 +35,11 @@ impl<'w> Search<'_, '_, 'w> {
         let has_share = |it: &NodeObservation| share(program, tuple, &it.it.tuple).contains(&true);
         (rises(program, &tick) && !has_share(&tick)).then_some(())?;
         let clock = way.rows.iter().find(|row| row.start.has_key_of(&tick))?.start;
-        let compared = way.support(self.change).compared(program, tuple, (clock, failing));
+        let compared = way.support(self.change).compared(
+            program,
+            &program.pattern_of(tuple)?,
+            (clock, failing),
+        );
         let renewal =
             compared.into_iter().filter(|it| !it.is(&clock)).max_by_key(NodeObservation::order)?;
         (self.last_rises(tick, ROUTINE).len() == ROUTINE).then_some(())?;

@@ -8,7 +8,7 @@ use inquest_sealed::observed::AFTER_MS;
 use itertools::Itertools;
 
 use super::Search;
-use crate::observed::reading::{Around, Lifetime, NodeObservation};
+use crate::observed::reading::{Around, NodeObservation};
 use crate::observed::trials::Support;
 use crate::observed::ways::Way;
 
@@ -141,13 +141,16 @@ impl<'w> Search<'_, '_, 'w> {
         let way =
             ways.iter().filter(has_stood).rev().max_by_key(|it| first_end(it).unwrap_or(at))?;
         let (mut endings, mut lifts) = (Vec::new(), Vec::new());
-        for (place, row) in way.rows.iter().enumerate() {
-            let fitting = ways.iter().filter_map(|other| way.substitute(place, other));
-            let fitting = fitting.sorted_by_key(|it| it.start.order()).collect_vec();
-            let mut runs = fitting.chunk_by(|a, b| a.end.is_some_and(|end| end.is(&b.start)));
-            match runs.find(|run| run.last().is_some_and(|it| it.end.is_none())) {
-                Some(standing) => lifts.push(standing[0].start),
-                None => endings.extend(row.end),
+        // Two new values may each fit the other's old one, and not one another. So they are taken in their order.
+        let came = |&place: &usize| Some(way.standing(place, &ways)?.1.rows[place].start.order());
+        let mut present = way;
+        for place in (0..way.rows.len()).sorted_by_key(came) {
+            match present.standing(place, &ways) {
+                Some((lift, with_it)) => {
+                    lifts.push(lift);
+                    present = with_it;
+                }
+                None => endings.extend(way.rows[place].end),
             }
         }
         for vacancy in &way.vacancies {
@@ -213,10 +216,22 @@ impl<'w> Search<'_, '_, 'w> {
 }
 
 impl<'w> Way<'w> {
-    /// The row at a `place` of the `other` way, if that has the same rows elsewhere.
-    fn substitute(&self, place: usize, other: &Self) -> Option<Lifetime<'w>> {
-        let mut pairs = self.rows.iter().zip(&other.rows).enumerate();
-        let is_like = pairs.all(|(at, (own, their))| at == place || own.start.is(&their.start));
-        other.rows.get(place).copied().filter(|_| self.rank == other.rank && is_like)
+    /// Among `all`, the way that differs only by the row that now stands at a `place`. Also the change since which
+    /// that place has had rows that fit.
+    fn standing<'a>(
+        &self,
+        place: usize,
+        all: &'a [Self],
+    ) -> Option<(NodeObservation<'w>, &'a Self)> {
+        let is_like = |other: &&Self| {
+            let mut pairs = self.rows.iter().zip(&other.rows).enumerate();
+            self.rank == other.rank
+                && pairs.all(|(at, (own, their))| at == place || own.start.is(&their.start))
+        };
+        let fitting = all.iter().filter(is_like).filter_map(|it| Some((*it.rows.get(place)?, it)));
+        let fitting = fitting.sorted_by_key(|it| it.0.start.order()).collect_vec();
+        let mut runs = fitting.chunk_by(|a, b| a.0.end.is_some_and(|end| end.is(&b.0.start)));
+        let run = runs.find(|run| run.last().is_some_and(|it| it.0.end.is_none()))?;
+        Some((run[0].0.start, run.last()?.1))
     }
 }

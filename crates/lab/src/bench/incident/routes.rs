@@ -12,7 +12,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{Ask, Incident, Overlap, staggered};
-use crate::bench::judge::{Expected, Mark};
+use crate::bench::judge::{Expected, Mark, is_out_of_reach};
 use crate::bench::plant::{Input, SPREAD};
 use crate::bench::sighting::Sighting;
 use crate::bench::{Bench, region};
@@ -327,11 +327,8 @@ impl Bench {
         let mut liars: BTreeMap<_, _> = plot.reached.iter().filter_map(tellers).collect();
         let wanted = liars.values().flatten().map(|&peer| (peer, vec![plot.prefix])).collect();
         let replies = self.routes_held(wanted).await;
-        let is_drawn = |peer: &NodeId| {
-            let held = replies.get(peer).and_then(|reply| reply.1.get(&plot.prefix));
-            held.is_some_and(|route| route.path.iter().any(|&hop| misleads(node_id(hop))))
-        };
-        liars.retain(|_, tellers| tellers.iter().all(is_drawn));
+        let path = |peer| Some(&replies.get(&peer)?.1.get(&plot.prefix)?.path[..]);
+        liars.retain(|_, tellers| is_out_of_reach(tellers.iter().copied().map(path), misleads));
         if !liars.is_empty() {
             eprintln!("no correct log brings news of {} to {} liars", plot.prefix, liars.len());
         }

@@ -192,14 +192,14 @@ impl Missed {
         tick: Option<Position>,
     ) -> Read<Option<Self>> {
         let (end, program) = (view.position_after(time)?, view.program_at_time(time)?);
-        let (tick, rule) = match tick {
-            Some(tick) => (view.cause(tick)?, None),
+        let (tick, rules) = match tick {
+            Some(tick) => (view.cause(tick)?, Vec::new()),
             None => match last_crossing(
                 view,
                 pattern,
                 WhatIf::new(view, program, pattern.clone(), end),
             )? {
-                Some((tick, rule)) => (tick, Some(rule)),
+                Some(crossed) => crossed,
                 None => return Ok(None),
             },
         };
@@ -212,33 +212,50 @@ impl Missed {
             }));
         }
         let mut then = WhatIf::new(view, program, pattern.clone(), tick.step);
-        let ways = then.ways([])?.into_iter().filter(|way| rule.is_none_or(|it| way.rule == it));
-        let Some(way) = ways.min_by_key(|way| way.obstacles.len()) else { return Ok(None) };
-        let mut reasons = Vec::new();
-        for obstacle in &way.obstacles {
-            match obstacle {
-                Obstacle::Blocked { by, .. } => reasons.push(view.cause(*by)?),
-                Obstacle::Missing(lacked) | Obstacle::Unmet(lacked) | Obstacle::TooFew(lacked) => {
-                    let came = view.live(lacked, end)?.into_iter().map(|it| it.1);
-                    reasons.extend(came.filter(|it| it.position > tick.position).take(1));
+        let ways = then.ways([])?.into_iter();
+        let ways = ways.filter(|way| rules.is_empty() || rules.contains(&way.rule));
+        let mut nearest = ways.min_set_by_key(|way| way.obstacles.len());
+        let Some(obstacles) = nearest.first().map(|way| way.obstacles.len()) else {
+            return Ok(None);
+        };
+        // Each obstacle that alone was in the way is named.
+        nearest.truncate(if obstacles == 1 { MAX_TRIED } else { 1 });
+        let (key, mut all) = (|it: &Record| it.entry.key().map(|it| it.0), None);
+        for way in nearest {
+            let mut reasons = Vec::new();
+            for obstacle in &way.obstacles {
+                match obstacle {
+                    Obstacle::Blocked { by, .. } => reasons.push(view.cause(*by)?),
+                    Obstacle::Missing(lacked)
+                    | Obstacle::Unmet(lacked)
+                    | Obstacle::TooFew(lacked) => {
+                        let came = view.live(lacked, end)?.into_iter().map(|it| it.1);
+                        reasons.extend(came.filter(|it| it.position > tick.position).take(1));
+                    }
+                    Obstacle::Condition { on, .. } => {
+                        let tested = on.iter().chain(&way.counted).copied();
+                        reasons.extend(changed_since(view, &mut then, obstacle, tested, end)?);
+                    }
+                    _ => {}
                 }
-                Obstacle::Condition { on, .. } => {
-                    let tested = on.iter().chain(&way.counted).copied();
-                    reasons.extend(changed_since(view, &mut then, obstacle, tested, end)?);
-                }
-                _ => {}
+            }
+            // A clock that jumps over all the time that there was is the cause itself.
+            if reasons.iter().all(|it| key(it) != key(&tick)) {
+                all.get_or_insert_with(Vec::new).extend(reasons);
             }
         }
-        // A clock that jumps over all the time that there was is the cause itself.
-        let key = |it: &Record| it.entry.key().map(|it| it.0);
-        let was_due = reasons.iter().all(|it| key(it) != key(&tick));
-        let was_allowed = way.obstacles.is_empty();
-        Ok(was_due.then_some(Self { tick, reasons, was_allowed, had_stood: false }))
+        let reasons = all.map(|all| all.into_iter().unique_by(|it| it.position).collect());
+        let was_allowed = obstacles == 0;
+        Ok(reasons.map(|reasons| Self { tick, reasons, was_allowed, had_stood: false }))
     }
 }
 
-/// Of the conditions that fail `now`, the last that a clock has crossed: that tick, and the condition's rule.
-fn last_crossing(view: &View, asked: &Pattern, mut now: WhatIf) -> Read<Option<(Record, RuleId)>> {
+/// Of the conditions that fail `now`, the last that a clock has crossed: that tick, and the rules of all that it crossed.
+fn last_crossing(
+    view: &View,
+    asked: &Pattern,
+    mut now: WhatIf,
+) -> Read<Option<(Record, Vec<RuleId>)>> {
     let program = view.cluster.latest_program();
     let (ways, mut ticks) = (now.ways([])?, Vec::new());
     let failed = ways.iter().flat_map(|way| way.obstacles.iter().map(move |it| (way, it)));
@@ -254,7 +271,9 @@ fn last_crossing(view: &View, asked: &Pattern, mut now: WhatIf) -> Read<Option<(
             ticks.push((tick, way.rule));
         }
     }
-    Ok(ticks.into_iter().max_by_key(|it| it.0.position))
+    let (mut ticks, rules): (Vec<_>, _) =
+        ticks.into_iter().max_set_by_key(|it| it.0.position).into_iter().unzip();
+    Ok(ticks.pop().map(|tick| (tick, rules)))
 }
 
 /// Whether each value that a `condition` compares with a `clock` stood at the `tick`, or is the first that came since.

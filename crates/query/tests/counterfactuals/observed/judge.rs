@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use inquest_check::answer::{Outcome, WaitKind};
+use inquest_check::answer::{Outcome, Vertex, WaitKind};
 use inquest_check::{Answer, Subject};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::Pattern;
@@ -358,4 +358,35 @@ fn matches(asked: Option<usize>, value: Option<usize>) -> bool {
 
 fn require(is_so: bool, kind: &'static str) -> Ruling {
     if is_so { Ok(()) } else { Err(Mistake { kind, detail: String::new() }) }
+}
+
+/// The answer names, as untested, a change that lifted a ban which another now keeps away.
+#[test]
+fn only_a_change_that_lifted_a_ban_is_a_fair_guess_and_only_with_its_mark() {
+    let story = Story::draw(8_101_886, super::noise::Noise::draw(8_101_886));
+    let guessed = story.system.copies.iter().find_map(|&(node, rule)| {
+        let cell = story.system.rules[rule].head.at(node, KEYS[0]);
+        let last =
+            story.run.last(&cell).filter(|&it| story.run.changes[it].write >= story.first)?;
+        let subject =
+            Subject::Burst { node: id(node), pattern: story.lab.stage.pattern(&cell.show(None)) };
+        let answer = story.lab.ask_about(subject, story.window.0, story.window.1);
+        let mut unmarked = answer.clone();
+        unmarked.vertices.iter_mut().for_each(|it| it.tested = it.tested.and(Some(true)));
+        story.why_since(last, &unmarked).is_err().then_some((last, answer, unmarked))
+    });
+    let (last, answer, unmarked) = guessed.expect("an answer needs its mark");
+    let mistake = |answer: &Answer| story.why_since(last, answer).err().map(|it| it.kind);
+    assert_eq!(mistake(&answer), None);
+    assert_eq!(mistake(&unmarked), Some("why --from names a bystander"));
+
+    let guess = answer.vertices.iter().find(|it| it.is_untested()).unwrap();
+    let others = story.run.changes.iter().zip(&story.logged);
+    let others = others.filter(|(it, _)| it.trigger.is_none() && it.cell.key == Some(KEYS[1]));
+    for (_, (_, id)) in others {
+        let mut wider = answer.clone();
+        wider.vertices.push(Vertex { id: id.clone(), ..guess.clone() });
+        wider.root_causes.push(id.clone());
+        assert_eq!(mistake(&wider), Some("why --from names a bystander"), "{id}");
+    }
 }

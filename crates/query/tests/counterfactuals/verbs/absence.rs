@@ -37,7 +37,7 @@ impl Hearing<'_> {
         let unmade =
             cures.of_one_edit().into_iter().find(|it| self.is_overdue(it) && !self.covers(it));
         forbid("omits a choice that has only to catch up", unmade.as_ref().map(show))?;
-        if self.answer.outcome == Some(Outcome::NeverOriginated) {
+        if matches!(self.answer.outcome, Some(Outcome::NeverOriginated | Outcome::NotOriginated)) {
             forbid("calls never originated what is held back", self.held_back_by(&cures))?;
         }
 
@@ -174,8 +174,9 @@ impl Hearing<'_> {
             }),
             Some(Outcome::Unreachable) => change.is_some_and(|it| it.after.is_some()),
             Some(Outcome::NeverOriginated) => change.is_none(),
+            Some(Outcome::NotOriginated) => change.is_none() && !self.answer.limits.is_empty(),
             Some(Outcome::NotChosen) if change.is_none() => {
-                self.lacking(first).is_some_and(is_open)
+                self.lacking(first).is_some_and(is_open) || self.was_allowed_in_time(first.vertex)
             }
             Some(Outcome::NotChosen) => self.remedies(first).iter().any(may_choose),
             Some(Outcome::Unknown) => self.causes.iter().all(|it| it.vertex.is_untested()),

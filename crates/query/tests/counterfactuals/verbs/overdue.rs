@@ -1,9 +1,10 @@
 //! What failed to happen before a deadline may stand in for the clock that passed it.
 
 use inquest_check::answer::{Kind, Vertex};
+use inquest_roster::Time;
 use itertools::Itertools;
 
-use super::{Cause, Hearing, Mistake, require, time};
+use super::{Cause, Hearing, Mistake, forbid, require, time};
 use crate::case::Verb;
 use crate::facts::{Edit, Pattern};
 use crate::past::combinations;
@@ -13,6 +14,9 @@ impl Hearing<'_> {
     /// Checks each such cause, and puts the routine changes that it stands for in its place.
     pub(super) fn with_ticks(mut self) -> Result<Self, Mistake> {
         let (past, verb) = (self.past, self.question.verb);
+        let mut said = self.answer.vertices.iter().filter_map(noted_deadline);
+        let made_up = said.find(|&it| self.ticks_at(it).is_empty());
+        forbid("has a deadline at which no clock ticked", made_up.map(|it| it.to_string()))?;
         // The causes of an absence must stand, so a later tick speaks for an earlier one.
         let counts =
             |at: usize| verb != Verb::WhyNot || past.last_of(&past.changes[at].key) == Some(at);
@@ -48,7 +52,7 @@ impl Hearing<'_> {
     }
 
     /// For `why-not`: checks each cause that is named for a deadline, and puts the clock in its place.
-    pub(super) fn with_clocks(mut self) -> Self {
+    pub(super) fn with_clocks(mut self) -> Result<Self, Mistake> {
         let (past, vertices) = (self.past, &self.answer.vertices);
         for absence in vertices.iter().filter(|it| it.kind == Kind::Absent) {
             let Some((missed, ticks)) = self.deadline_of(absence) else { continue };
@@ -60,6 +64,14 @@ impl Hearing<'_> {
                 else {
                     continue;
                 };
+                let is_named = |at: usize| {
+                    let causes = &self.answer.root_causes;
+                    let mut named = past.changes.iter().filter(|it| causes.contains(&it.id));
+                    named.any(|it| it.key == past.changes[at].key)
+                };
+                let omitted = self.alone_in_the_way(tick, &missed).find(|&it| !is_named(it));
+                let omitted = omitted.map(|it| past.show(it));
+                forbid("omits what alone was in the way at the deadline", omitted)?;
                 let is_only_past = |it: &Cause| mattered(it) && !self.has_a_cure(it);
                 let past_ones =
                     self.causes.iter().filter(|it| is_only_past(it)).map(|it| it.change);
@@ -71,22 +83,48 @@ impl Hearing<'_> {
                 }
             }
         }
-        self
+        Ok(self)
+    }
+
+    /// Whether the rules allowed an absent choice until the very tick at which its time is said to have run out.
+    pub(super) fn was_allowed_in_time(&self, absence: &Vertex) -> bool {
+        self.deadline_of(absence).is_some_and(|(missed, ticks)| {
+            let allows = |moment| self.past.allows_a_match(&self.past.at(moment), &missed);
+            ticks.into_iter().any(|tick| allows(tick) && !allows(tick + 1))
+        })
+    }
+
+    /// The changes with any one of which undone the rules would have given or allowed a tuple just before a `tick`.
+    fn alone_in_the_way(&self, tick: usize, missed: &Pattern) -> impl Iterator<Item = usize> {
+        let (past, clock) = (self.past, &self.past.changes[tick].key);
+        let stands = move |edit: Option<Edit>| {
+            let fleet = past.with(tick, &edit);
+            !fleet.select(missed).is_empty() || past.allows_a_match(&fleet, missed)
+        };
+        let last_of_each = (0..tick).rev().unique_by(|&it| &past.changes[it].key);
+        last_of_each.filter(move |&it| {
+            past.changes[it].key != *clock
+                && stands(Some(past.changes[it].undone()))
+                && !stands(None)
+        })
     }
 
     /// The tuple whose time is said to have run out, and the ticks of that time. None if it has stood since.
     fn deadline_of(&self, absence: &Vertex) -> Option<(Pattern, Vec<usize>)> {
-        let (_, rest) = absence.note.as_ref()?.split_once("its time ran out at ")?;
-        let ran_out = time(rest.split([',', ';']).next()?);
+        let ran_out = noted_deadline(absence)?;
         let missed = Pattern::parse(&absence.node, &absence.tuple)?;
         let logged = self.played.logged(&missed).into_iter().filter(|it| it.0 > ran_out);
         logged.filter_map(|it| it.1).all(|it| !missed.matches(&it)).then_some(())?;
+        Some((missed, self.ticks_at(ran_out)))
+    }
+
+    fn ticks_at(&self, time: Time) -> Vec<usize> {
         let past = self.past;
         let is_tick = |&at: &usize| {
-            past.changes[at].time == ran_out
+            past.changes[at].time == time
                 && past.last_of(&past.changes[at].key).is_some_and(|it| self.has_risen_twice(it))
         };
-        Some((missed, (0..past.end()).filter(is_tick).collect()))
+        (0..past.end()).filter(is_tick).collect()
     }
 
     /// Whether a change decides, with the clock as it was just before a `tick`, if the rules give or allow a tuple. With
@@ -141,4 +179,9 @@ impl Hearing<'_> {
             |by| Some(Row::from_iter(rest.iter().cloned().chain([Value::Int(number + by)])));
         (1..=64).any(|by| held((key.clone(), renewed(by))) != held(past.changes[at].done()))
     }
+}
+
+pub(super) fn noted_deadline(absence: &Vertex) -> Option<Time> {
+    let (_, rest) = absence.note.as_ref()?.split_once("its time ran out at ")?;
+    Some(time(rest.split([',', ';']).next()?))
 }

@@ -3,6 +3,7 @@
 use inquest_check::answer::{self, Action, Outcome, Vertex};
 use itertools::Itertools;
 
+use super::overdue::noted_deadline;
 use super::{Cause, Hearing, Mistake, Ruling, forbid, require};
 use crate::case::Verb;
 use crate::events::{CUT, UPGRADED, is_event};
@@ -40,10 +41,10 @@ impl Hearing<'_> {
         let is_tested = tested.clone().next().is_some();
         // What failed to happen before a deadline has a test of its own, and the past has no cure.
         let is_past = answer.cure.is_empty()
-            && answer.vertices.iter().any(|it| {
-                it.ran_out.is_some()
-                    || it.note.as_ref().is_some_and(|it| it.contains("its time ran out"))
-            });
+            && answer
+                .vertices
+                .iter()
+                .any(|it| it.ran_out.is_some() || noted_deadline(it).is_some());
         require(
             answer.cure.is_empty() != is_tested || is_past,
             "has a cure or a tested cause alone",

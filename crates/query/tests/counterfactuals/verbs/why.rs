@@ -28,6 +28,14 @@ impl Hearing<'_> {
         }
         let said = [&burst.before, &burst.after].map(|tuple| tuple.as_deref().map(row));
         require(said == right, "has a wrong value", format!("they are {right:?}"))?;
+        if let Some(net) = &self.answer.net_change {
+            let (said, right) = (net.after.as_deref().map(row), self.value_at(past.end()));
+            require(
+                said == right,
+                "ends the window with a wrong value",
+                format!("it is {right:?}"),
+            )?;
+        }
         // A window with no change has only renewals to show.
         if self.is_about_a_renewal() && turn.is_none() {
             return Ok(());
