@@ -21,6 +21,9 @@ use crate::subscription::Subscribers;
 
 /// The longest that a stream of inputs keeps a machine from its outputs and its timer.
 const STRETCH_MS: u64 = 5;
+/// An owner that cannot keep up with its inputs doubles that up to this. Each tick signs and syncs, and makes
+/// every peer check a signature, so fewer of them leave more time for the rest.
+const MAX_STRETCH_MS: u64 = 320;
 /// A busy owner takes links' messages and writes only this often, since each waking finds its caches
 /// cold. The last round comes just before the tick, so the two waits together stay within a tick.
 const ROUND_MS: u64 = 25;
@@ -43,7 +46,8 @@ pub(crate) struct Handles {
 
 /// Returns when the node stops.
 pub(crate) fn drive(node: &Handles, role: Role, machine: Box<dyn Machine>) {
-    let mut driver = Driver { node, role, machine, outputs: Vec::new(), turn: 0, in_round: true };
+    let (outputs, stretch_ms) = (Vec::new(), STRETCH_MS);
+    let mut driver = Driver { node, role, machine, outputs, turn: 0, in_round: true, stretch_ms };
     let (inbox, mut next_round) = (node.inboxes.machine(role), NEVER);
     while inbox.wait(node.clock.instant(driver.machine.next_deadline().min(next_round))) {
         if role == Role::Owner {
@@ -72,6 +76,7 @@ struct Driver<'a> {
     turn: usize,
     /// Whether links and writes are being taken.
     in_round: bool,
+    stretch_ms: u64,
 }
 
 impl Driver<'_> {
@@ -80,7 +85,7 @@ impl Driver<'_> {
         let mut now = self.node.clock.now();
         // What has waited for a round must not miss the tick as well.
         let dozed = self.role == Role::Owner && self.node.inboxes.dozing.load(SeqCst);
-        let until = now.steady.plus_ms(if dozed { ROUND_MS } else { STRETCH_MS });
+        let until = now.steady.plus_ms(self.stretch_ms.max(if dozed { ROUND_MS } else { 0 }));
         while let Some(job) = self.next_job() {
             if let Some(input) = job.into_input(self.role) {
                 self.machine.handle(now, input, &mut self.outputs);
@@ -91,7 +96,13 @@ impl Driver<'_> {
             }
         }
         dispatch(self.node, &mut self.outputs);
-        now.steady < until
+        let is_done = now.steady < until;
+        if self.role == Role::Owner && self.in_round {
+            let is_behind = !is_done && !self.node.inboxes.links.is_empty();
+            let stretch_ms = if is_behind { self.stretch_ms * 2 } else { self.stretch_ms / 2 };
+            self.stretch_ms = stretch_ms.clamp(STRETCH_MS, MAX_STRETCH_MS);
+        }
+        is_done
     }
 
     /// Sends the last messages of a machine that was stopped, and gives it what links bring meanwhile.

@@ -58,8 +58,12 @@ impl Window {
         self.flights.push_back(Flight { until, sent: now, in_flight });
     }
 
-    /// What was on its way is lost, and will be sent again.
+    /// What was on its way is lost, and will be sent again. If it was overdue, the peer may have dropped it
+    /// for want of time.
     pub fn rewind(&mut self) {
+        if self.overdue {
+            self.size = self.size.min(CAUTIOUS_MESSAGES);
+        }
         self.flights.clear();
         self.overdue = false;
     }

@@ -60,6 +60,10 @@ impl LogWriter {
         self.block_bytes() > self.room.block_bytes() / 8
     }
 
+    pub fn is_block_half_crowded(&self) -> bool {
+        self.block_bytes() > self.room.block_bytes() / 16
+    }
+
     /// What the open block will hold after the next flush.
     pub fn block_bytes(&self) -> usize {
         self.logged_bytes + self.engine.pending_logged_bytes()

@@ -243,7 +243,7 @@ impl Recorder {
         prospect.is_some_and(|(_, last)| last.plus_ms(self.hold_ms()) > now.clock)
     }
 
-    fn reach(&self) -> Reach {
+    pub(super) fn reach(&self) -> Reach {
         let away_until = if self.logs_absences() { self.catch_up.clock } else { Time(0) };
         Reach { hold_ms: self.hold_ms(), away_until }
     }

@@ -17,6 +17,11 @@ const MAX_AHEAD_MS: u64 = 10_000;
 /// A peer that has added too much is ignored for this many hold times.
 const BARRED_HOLDS: u64 = 10;
 
+/// The latest date of a batch that can be taken now.
+pub(super) fn horizon(now: Moment) -> Time {
+    now.upper_bound.plus_ms(MAX_DRAG_MS)
+}
+
 impl Recorder {
     pub fn receive(
         &mut self,
@@ -137,13 +142,7 @@ impl Recorder {
         true
     }
 
-    /// Takes the batches whose time has come.
-    pub(super) fn unpark(&mut self, now: Moment, out: &mut Vec<Output>) {
-        let parked = self.links.iter().filter(|(_, link)| link.receiver.first_parked().is_some());
-        self.unpark_until(now, parked.map(|(&peer, _)| (peer, NEVER)).collect(), out);
-    }
-
-    /// The same for some peers, each up to a date. Says whether there were any.
+    /// Takes the batches of some peers whose time has come, each up to a date. Says whether there were any.
     pub(super) fn unpark_until(
         &mut self,
         now: Moment,
@@ -152,22 +151,31 @@ impl Recorder {
     ) -> bool {
         let mut due = Vec::new();
         for (peer, latest) in latest {
-            let horizon = now.upper_bound.plus_ms(MAX_DRAG_MS).min(latest);
+            let horizon = horizon(now).min(latest);
             let link = self.links.entry(peer).or_default();
             due.extend(std::iter::from_fn(|| Some((peer, link.receiver.unpark(horizon)?))));
         }
-        due.sort_by_key(|(_, envelope)| envelope.batch.commitment.body.time);
         let any = !due.is_empty();
+        self.take_by_date(now, due, out);
+        any
+    }
+
+    pub(super) fn take_by_date(
+        &mut self,
+        now: Moment,
+        mut due: Vec<(NodeId, Box<Envelope>)>,
+        out: &mut Vec<Output>,
+    ) {
+        due.sort_by_key(|(_, envelope)| envelope.batch.commitment.body.time);
         for (peer, envelope) in due {
             if self.scribe.cluster.roster().is_active(peer) {
                 self.take(now, peer, *envelope, out);
             }
         }
-        any
     }
 
     pub(super) fn want_parked(&mut self, now: Moment, dated: Time) {
-        self.want(now.steady.plus_ms(dated.ms_since(now.upper_bound.plus_ms(MAX_DRAG_MS))));
+        self.want(now.steady.plus_ms(dated.ms_since(horizon(now))));
     }
 
     /// Whether it was logged. If there is no room for it, the peer that is to blame is barred.
@@ -233,13 +241,15 @@ impl Recorder {
             return;
         }
         let link = self.links.entry(from).or_default();
-        let wait_ms = dated.ms_since(now.upper_bound.plus_ms(MAX_DRAG_MS));
+        let wait_ms = dated.ms_since(horizon(now));
         link.receiver.parks_ms = wait_ms.try_into().unwrap_or(u16::MAX);
         link.sender.allow_for_parking(wait_ms + u64::from(envelope.parks_ms));
         let follows_parked = link.receiver.first_parked().is_some_and(|first| first <= dated);
         if wait_ms > 0 || follows_parked || self.catch_up.is_waiting {
             link.receiver.park(envelope);
             self.want_parked(now, dated);
+        } else if self.joins_backlog(now, &envelope) {
+            self.links.entry(from).or_default().receiver.park(envelope);
         } else {
             self.take(now, from, *envelope, out);
         }
@@ -251,7 +261,7 @@ impl Recorder {
         from: NodeId,
         renewals: Vec<Signed<Commitment>>,
     ) {
-        let latest = now.upper_bound.plus_ms(MAX_DRAG_MS).plus_ms(self.stall_ms());
+        let latest = horizon(now).plus_ms(self.stall_ms());
         let mut genuine = Vec::new();
         for commitment in renewals.into_iter().take(MAX_RENEWALS) {
             let batch = Batch { commitment, messages: Vec::new() };

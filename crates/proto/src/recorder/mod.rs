@@ -14,6 +14,7 @@
 mod admission;
 mod allowance;
 mod away;
+mod backlog;
 mod catch_up;
 mod ended;
 mod full_disk;
@@ -42,6 +43,7 @@ use inquest_roster::{NodeId, Signer, Time, Timing};
 
 use crate::link::{Receiver, Sender};
 use crate::{Conduct, Counters, Invention, NEVER, Output, Phase, Status, Step};
+use backlog::Backlog;
 use catch_up::CatchUp;
 use full_disk::FullDisk;
 pub use packing::Aside;
@@ -145,6 +147,7 @@ pub(crate) struct Recorder {
     links: BTreeMap<NodeId, Link>,
     writes: Writes,
     tick_limit: TickLimit,
+    backlog: Backlog,
     catch_up: CatchUp,
     absences: Absences,
     /// The log has no absence that ends after this log time.
@@ -201,6 +204,8 @@ struct Link {
     renew_at: Time,
     /// The same, for renewals ahead.
     renew_ahead_at: Time,
+    /// The last [turn](backlog) that took one of its batches.
+    turn: u64,
 }
 
 impl Recorder {
@@ -216,8 +221,8 @@ impl Recorder {
         if let Some(until) = self.breath_until {
             return until;
         }
-        if self.hurried || self.scribe.owed() >= MAX_TICK_RECORDS || self.scribe.is_block_crowded()
-        {
+        let is_full = self.scribe.owed() >= MAX_TICK_RECORDS || self.scribe.is_block_crowded();
+        if self.hurried || is_full || self.has_turn_to_give() {
             return Time(0);
         }
         let close = self.next_poll.unwrap_or(self.next_close);
@@ -241,6 +246,9 @@ impl Recorder {
         storage: &mut dyn Storage,
         out: &mut Vec<Output>,
     ) -> io::Result<()> {
+        if self.gives_turn_only(now, out) {
+            return Ok(());
+        }
         let ready = if self.is_stalled() { self.end_stall(now, storage) } else { Ok(()) };
         ready.and_then(|()| self.work(now, storage, out)).or_else(|error| self.stall(now, error))
     }
@@ -284,13 +292,14 @@ impl Recorder {
         if self.halt.is_some() {
             return self.work_halted(now, storage, out);
         }
+        self.tend_backlog(now, out);
         self.invent(now);
         self.review_sessions(now);
         self.flush(now, self.is_idle_too_long());
         self.make_durable(now, storage)?;
 
         self.tick_limit.spend(now.steady, self.timing().tick_ms);
-        (self.wanted, self.hurried) = (NEVER, false);
+        (self.wanted, self.hurried, self.backlog.last_tick) = (NEVER, false, now.steady);
         self.send(now, out);
         self.tell_allowance(now, out);
         self.report(now, out);

@@ -133,6 +133,7 @@ impl Recorder {
             links: state.links,
             writes: Writes::default(),
             tick_limit: TickLimit::default(),
+            backlog: Default::default(),
             catch_up: CatchUp::at_start(now.steady, &timing),
             absences: state.absences,
             running_since: Time(0),

@@ -48,6 +48,7 @@ impl Recorder {
             || !self.writes.pace.is_resting()
                 && !self.scribe.is_block_crowded()
                 && !self.catch_up.is_waiting
+                && !(self.has_turn_to_give() && self.backlog.has_taken_write)
                 && self.scribe.owed() < MAX_TICK_RECORDS
                 && self.writes.unconfirmed.len() < MAX_UNCONFIRMED_WRITES
     }
@@ -66,6 +67,7 @@ impl Recorder {
             return Err(Refusal::Halted(awaited));
         }
         self.hurried |= self.halt.is_some();
+        self.backlog.has_taken_write = true;
         match self.catch_up.is_waiting {
             true => self.writes.deferred.push(write),
             false => self.log_write(now, write),

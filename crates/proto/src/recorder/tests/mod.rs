@@ -8,6 +8,7 @@ mod forger;
 mod leases;
 mod links;
 mod mid_tick;
+mod overload;
 mod padding;
 mod restarts;
 mod runaway;
