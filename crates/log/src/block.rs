@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::branch::Child;
 use crate::directory::leaf::Bucket;
 use crate::filed::Filed;
-use crate::filed::reader::{InOrder, MISFILED, MISPLACED, STRAY};
+use crate::filed::gather::Gather;
+use crate::filed::reader::{InOrder, MISFILED, STRAY};
 use crate::header::{Located, Part};
 use crate::history::Summary;
 use crate::page::Kind;
@@ -182,6 +183,7 @@ impl Opened<'_> {
         const AT_A_TIME: usize = 64;
         let (leaves, mut filed) = (self.filed_leaves()?, 0);
         self.filed.replace(Some(leaves.clone()));
+        let gather = Gather::new(&leaves, self.info.positions.start);
         let blank = Record { position: 0, time: self.info.opened, step: 0, entry: Entry::Flush };
         let mut records = vec![blank; self.info.positions.clone().take(AT_A_TIME).count()];
         self.leaves(Part::Records, |tree, leaf| {
@@ -189,15 +191,14 @@ impl Opened<'_> {
             self.place.borrow().check_start(tree, sequence.first)?;
             for first in (sequence.first..sequence.end()).step_by(AT_A_TIME) {
                 let records = &mut records[..AT_A_TIME.min((sequence.end() - first) as usize)];
+                gather.prefetch(sequence, first..first + records.len() as u64);
                 for (position, record) in (first..).zip(&mut *records) {
                     self.place.borrow_mut().position = position;
-                    let Some(place) = sequence.at(position).and_then(|it| it.1.checked_sub(1))
-                    else {
+                    let Some((leaf, row)) = gather.find(sequence, position)? else {
                         *record = sequence.unfiled_record(position);
                         continue;
                     };
-                    let (leaf, _) = leaves.get(place as usize).ok_or(MISPLACED)?;
-                    leaf.read_into(sequence.place_in(leaf, position)?, record).ok_or(MISFILED)?;
+                    leaf.read_into(row, record).ok_or(MISFILED)?;
                     filed += 1;
                 }
                 each(records)?;

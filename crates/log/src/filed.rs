@@ -15,6 +15,7 @@
 //! This module is the leaf. Each record names an earlier one as its *model*, mostly one of the same step, and spells
 //! out only what differs. `docs/formats.md` has the bytes.
 
+pub(crate) mod gather;
 pub(crate) mod open;
 mod read;
 pub(crate) mod reader;

@@ -67,6 +67,26 @@ impl Filed {
         (Placed { time, step }, opens_step(tag))
     }
 
+    /// Reads a word from each cache line that says where a row's record is.
+    #[inline]
+    pub fn touch_fields(&self, index: usize) -> u64 {
+        let fields = self.fields.get(index + 1);
+        self.rows.position(index).unwrap_or(0)
+            ^ fields.map_or(0, |it| it.step ^ u64::from(it.value.start) ^ u64::from(it.tag))
+    }
+
+    /// The same for its key, value and support.
+    #[inline]
+    pub fn touch_bytes(&self, index: usize) -> u64 {
+        let Some((row, fields)) = self.rows.get(index).zip(self.fields.get(index + 1)) else {
+            return 0;
+        };
+        let byte = |bytes: Option<&u8>| bytes.map_or(0, |&it| u64::from(it));
+        byte(row.key.first())
+            ^ byte(self.bytes.get(fields.value.start as usize))
+            ^ self.supports.get(fields.support.start as usize).unwrap_or(&0)
+    }
+
     /// None if the record is no event and does not have its row's key, or its note does not decode.
     pub fn record(&self, index: usize) -> Option<Record> {
         let mut record = Record { position: 0, time: Time(0), step: 0, entry: Entry::Flush };

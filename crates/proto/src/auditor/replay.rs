@@ -12,9 +12,10 @@ use super::Prover;
 use super::diagnose::{self, Departure};
 use super::links::Links;
 
-/// A step of a proven liar that changes more keys than this wrongly is not undone key by key: the
-/// replay starts again from a snapshot.
+/// Undoing a wrong change takes a lookup in the log, which costs as much as thirty true steps. A proven liar
+/// gets this many, and so many more with each block. Past that, the replay starts again from a snapshot.
 const MAX_UNDONE_KEYS: usize = 4_096;
+const UNDONE_KEYS_PER_BLOCK: usize = 128;
 
 /// A node's state as its log tells it, lies included.
 pub(super) struct Replay {
@@ -39,6 +40,8 @@ struct Steps {
     departed: Vec<Record>,
     /// Roughly the memory that they take.
     departed_bytes: usize,
+    /// How many keys a proven liar has lately had undone.
+    undone: usize,
     is_astray: bool,
 }
 
@@ -65,6 +68,7 @@ impl Replay {
             expected: Vec::new(),
             departed: Vec::new(),
             departed_bytes: 0,
+            undone: 0,
             is_astray: false,
         };
         let start = block.positions.start;
@@ -87,7 +91,7 @@ impl Replay {
         let (Self { steps, index, notes }, info) = (self, &block.info);
         let program = program(prover.view, info.roster_version)?;
         steps.links.start_block(prover.view, info);
-        steps.last_flush = None;
+        (steps.last_flush, steps.undone) = (None, steps.undone.saturating_sub(UNDONE_KEYS_PER_BLOCK));
         steps.earliest = if info.number == 0 { info.opened } else { info.opened.plus_ms(1) };
         if info.positions.is_empty() {
             steps.adopt_program(&program);
@@ -287,8 +291,11 @@ impl Steps {
     ) -> Read<()> {
         self.is_astray = true;
         let wrong = &self.expected[agreed..];
-        if wrong.len().max(logged.len()) > MAX_UNDONE_KEYS && prover.auditor.has_proven_lie() {
-            return Err(Unread::TooLarge);
+        if prover.auditor.has_proven_lie() {
+            self.undone += wrong.len();
+            if self.undone.max(logged.len()) > MAX_UNDONE_KEYS {
+                return Err(Unread::TooLarge);
+            }
         }
         let start = end - logged.len() as u64;
         for event in wrong {
