@@ -91,7 +91,8 @@ impl Replay {
         let (Self { steps, index, notes }, info) = (self, &block.info);
         let program = program(prover.view, info.roster_version)?;
         steps.links.start_block(prover.view, info);
-        (steps.last_flush, steps.undone) = (None, steps.undone.saturating_sub(UNDONE_KEYS_PER_BLOCK));
+        (steps.last_flush, steps.undone) =
+            (None, steps.undone.saturating_sub(UNDONE_KEYS_PER_BLOCK));
         steps.earliest = if info.number == 0 { info.opened } else { info.opened.plus_ms(1) };
         if info.positions.is_empty() {
             steps.adopt_program(&program);

@@ -88,7 +88,8 @@ impl Recorder {
     pub(super) fn unpark(&mut self, now: Moment, out: &mut Vec<Output>) {
         let mut peers = self.peers_in_backlog(now);
         peers.sort_by_key(|peer| self.links[peer].turn);
-        let (mut due, mut room) = (Vec::new(), if self.awaits_packer() { 0 } else { TURN_MESSAGES });
+        let (mut due, mut room) =
+            (Vec::new(), if self.awaits_packer() { 0 } else { TURN_MESSAGES });
         (self.backlog.turns, self.backlog.has_taken_write) = (self.backlog.turns + 1, false);
         let mut is_left = false;
         for peer in peers {
@@ -144,7 +145,8 @@ impl Recorder {
 
     fn peers_in_backlog(&self, now: Moment) -> Vec<NodeId> {
         let is_due = |date| date <= horizon(now);
-        let waiting = self.links.iter().filter(|it| it.1.receiver.first_parked().is_some_and(is_due));
+        let waiting =
+            self.links.iter().filter(|it| it.1.receiver.first_parked().is_some_and(is_due));
         waiting.map(|(&peer, _)| peer).collect()
     }
 }
