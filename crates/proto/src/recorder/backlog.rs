@@ -65,6 +65,10 @@ impl Recorder {
             && !self.awaits_packer()
     }
 
+    pub(super) fn is_turn_for_a_write(&self) -> bool {
+        !self.backlog.has_taken_write || !self.has_turn_to_give()
+    }
+
     /// Gives a turn, if one is wanted. True if that is all there is to do for now.
     pub(super) fn gives_turn_only(&mut self, now: Moment, out: &mut Vec<Output>) -> bool {
         if !self.has_turn_to_give() {

@@ -48,7 +48,7 @@ impl Recorder {
             || !self.writes.pace.is_resting()
                 && !self.scribe.is_block_crowded()
                 && !self.catch_up.is_waiting
-                && !(self.has_turn_to_give() && self.backlog.has_taken_write)
+                && self.is_turn_for_a_write()
                 && self.scribe.owed() < MAX_TICK_RECORDS
                 && self.writes.unconfirmed.len() < MAX_UNCONFIRMED_WRITES
     }
