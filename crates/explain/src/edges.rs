@@ -60,7 +60,7 @@ impl<'w> Places<'w> {
     fn of(logs: &HashMap<NodeId, &'w LogCheck>) -> Self {
         let steps = |(&node, &log): (&NodeId, &&'w LogCheck)| {
             let mut steps =
-                log.agenda.steps().map(|(at, outcome)| (node, at, outcome)).collect_vec();
+                log.agenda().steps().map(|(at, outcome)| (node, at, outcome)).collect_vec();
             steps.sort_by_key(|it| it.1);
             (node, steps)
         };

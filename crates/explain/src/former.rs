@@ -32,9 +32,9 @@ impl Graph<'_> {
         }
         self.wanted.append(&mut aside.wanted);
         self.gaps.extend(aside.gaps.into_iter().filter(Gap::lacks_pages));
-        for (fault, evidence, under) in aside.faults {
+        for &(ref fault, evidence, under) in aside.faults.iter() {
             if fault.kind == FaultKind::Lied && !self.has_lied(fault.node) {
-                self.admit_fault(fault, evidence, under);
+                self.admit(evidence, under);
             }
         }
         Some(())

@@ -59,10 +59,6 @@ impl Conclude for Verifier {
         logs: impl IntoIterator<Item = &'w LogCheck>,
         at_hand: &'w dyn AtHand,
     ) -> (Result<Verdict, Vec<(NodeId, Task)>>, Taken) {
-        let is_ours = |log: &&LogCheck| {
-            self.seal().row(log.node()).is_some_and(|row| row.head.body == log.head().body)
-        };
-        let logs = logs.into_iter().filter(is_ours).map(|log| (log.node(), log)).collect();
         let findings = Findings::new(self, logs, at_hand);
         (reach(self, &findings).map_err(Lookups::tasks_among), findings.into_taken())
     }
@@ -73,7 +69,6 @@ impl Conclude for Verifier {
         if cells.is_empty() {
             return Vec::new();
         }
-        let logs = logs.into_iter().map(|log| (log.node(), log)).collect();
         asked_of_strangers(self, &Findings::new(self, logs, &()), &cells)
     }
 
@@ -82,7 +77,6 @@ impl Conclude for Verifier {
         logs: impl IntoIterator<Item = &'w LogCheck>,
         query: &NotesQuery,
     ) -> Result<Arc<FleetNotes>, Vec<(NodeId, Task)>> {
-        let logs = logs.into_iter().map(|log| (log.node(), log)).collect();
         fleet_notes(self, &Findings::new(self, logs, &()), query).map_err(Lookups::tasks_among)
     }
 }

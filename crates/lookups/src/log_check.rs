@@ -39,7 +39,7 @@ pub struct LogCheck {
     head: Signed<Head>,
     pub frame: Frame,
     added: Vec<Task>,
-    pub agenda: Agenda,
+    agenda: Agenda,
     pending: Vec<usize>,
     lacking: Vec<PageRef>,
     /// They count as gaps, unless the pages that come for other tasks turn out to serve them too.
@@ -196,6 +196,11 @@ impl LogCheck {
     pub fn accept_added(&mut self) {
         let added = std::mem::take(&mut self.added).into_iter();
         self.pending.extend(added.filter_map(|task| self.agenda.add(task)));
+    }
+
+    /// Its tasks, and what they have found.
+    pub fn agenda(&self) -> &Agenda {
+        &self.agenda
     }
 
     /// Runs what can be run on `pages`. Once `limit` gives a cut, which it must then go on doing,

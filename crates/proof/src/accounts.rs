@@ -15,7 +15,7 @@ pub(crate) const UNREAD_LINKS: &str = "its links could not be read";
 
 impl<'w> Prover<'w> {
     /// Also gives the first send that had not arrived by the end.
-    pub fn verify_beliefs(
+    pub(crate) fn verify_beliefs(
         &mut self,
         account: &Beliefs,
         under: Option<usize>,
@@ -80,7 +80,7 @@ impl<'w> Prover<'w> {
     ///
     /// None if the receiver says that it had no session, and the log has nothing about that time.
     /// An acknowledgement that it seals later is new evidence.
-    pub fn ask_sender(
+    pub(crate) fn ask_sender(
         &mut self,
         peer: NodeId,
         question: LogQuery,
@@ -102,7 +102,7 @@ impl<'w> Prover<'w> {
     }
 
     /// Whether a node's sealed log ends so long before a time that no session in it can have lasted.
-    pub fn was_silent(&self, node: NodeId, time: Time) -> bool {
+    pub(crate) fn was_silent(&self, node: NodeId, time: Time) -> bool {
         self.seal.row(node).is_none_or(|row| {
             let hold_ms = self.cluster.longest_hold_ms(row.head.roster_version);
             row.head.body.closed.plus_ms(hold_ms) < time
@@ -166,7 +166,7 @@ impl<'w> Prover<'w> {
 
     /// What the `lack` of a signed batch makes of a receive that has not been compared with its send.
     /// What is false about the batch may be another of its messages.
-    pub fn without_send(&self, node: NodeId, position: Position, lack: Trust) -> Trust {
+    pub(crate) fn without_send(&self, node: NodeId, position: Position, lack: Trust) -> Trust {
         match self.peek(node, &Task::Query(LogQuery::Batch { position })) {
             Some(Finding::Receipt(receipt)) if receipt.is_in_false_batch() => lack.beside_a_lie(),
             _ => lack,
@@ -175,7 +175,7 @@ impl<'w> Prover<'w> {
 
     /// Holds the batches before a moment against their own signatures, as far back as a sender that
     /// restarted may have lost them.
-    pub fn check_rewritten(
+    pub(crate) fn check_rewritten(
         &mut self,
         account: &Beliefs,
         moment: Moment,
@@ -194,7 +194,7 @@ impl<'w> Prover<'w> {
 
     /// What the sender signed from a position of its log on, by the batches that the node has logged.
     /// A false one does not show which keys it is false about, or that it still mattered at the moment.
-    pub fn signed_since(
+    pub(crate) fn signed_since(
         &mut self,
         account: &Beliefs,
         moment: Moment,
@@ -212,7 +212,7 @@ impl<'w> Prover<'w> {
         }
     }
 
-    pub fn batches_since(
+    pub(crate) fn batches_since(
         &mut self,
         account: &Beliefs,
         moment: Moment,

@@ -15,7 +15,7 @@ use crate::prover::{Prover, Trust};
 
 impl Prover<'_> {
     /// When the node went away, if that keeps a `link` which would have run out by the moment.
-    pub fn away_since(
+    pub(crate) fn away_since(
         &mut self,
         account: &Beliefs,
         Moment { before, time }: Moment,
@@ -45,7 +45,7 @@ impl Prover<'_> {
     }
 
     /// Names a node whose log has it away at the date of a commitment, which a peer held at `time`.
-    pub fn prove_presence(
+    pub(crate) fn prove_presence(
         &mut self,
         commitment: &Signed<Commitment>,
         time: Time,

@@ -80,7 +80,7 @@ impl<'w> Prover<'w> {
     }
 
     /// If the vertices from `first` on are many, opens a cell for each block that has steps of theirs.
-    pub fn open_blocks(&mut self, first: usize) {
+    pub(crate) fn open_blocks(&mut self, first: usize) {
         if self.vertices.len() - first < self.verifier.many_vertices {
             return;
         }
@@ -124,7 +124,10 @@ impl<'w> Prover<'w> {
     }
 
     /// The replays of the steps that some cells do not acquit.
-    pub fn left_by_cells(&mut self, cells: &[(NodeId, LogQuery)]) -> Vec<(NodeId, LogQuery)> {
+    pub(crate) fn left_by_cells(
+        &mut self,
+        cells: &[(NodeId, LogQuery)],
+    ) -> Vec<(NodeId, LogQuery)> {
         self.judge_cells(cells, |_, _, _| {})
     }
 
@@ -146,7 +149,7 @@ impl<'w> Prover<'w> {
     }
 
     /// The trust due to a step, unless it has to be checked by itself.
-    pub fn verify_in_cell(&mut self, at: usize, step: &'w Step) -> Option<Trust> {
+    pub(crate) fn verify_in_cell(&mut self, at: usize, step: &'w Step) -> Option<Trust> {
         let Vertex { id: Id::Record(node, position), block: Some(_), .. } = self.vertices[at]
         else {
             return None;
@@ -173,7 +176,7 @@ impl<'w> Prover<'w> {
     }
 
     /// Checks the steps of some cells by themselves after all.
-    pub fn reopen_cells(&mut self, cells: &[usize]) {
+    pub(crate) fn reopen_cells(&mut self, cells: &[usize]) {
         self.compared.retain(|it| it.cell.is_none_or(|cell| cells.binary_search(&cell).is_err()));
         for state in self.cells.steps.values_mut() {
             if matches!(state, InCell::Clear { cell, .. } if cells.binary_search(cell).is_ok()) {

@@ -44,7 +44,7 @@ struct Heard<'a> {
 impl<'w> Prover<'w> {
     /// The trust due to an account at one moment. The node says elsewhere that a send had `arrived`
     /// by then: the positions of that send and of its receive.
-    pub fn confront(
+    pub(crate) fn confront(
         &mut self,
         account: &Beliefs,
         moment: Moment,
@@ -300,7 +300,12 @@ impl<'w> Prover<'w> {
 
     /// Lists a permanent gap, unless a log at either end is yet to be sealed or fetched. That puts
     /// messages in doubt which it may settle, and has a gap of its own.
-    pub fn too_many_disputes(&mut self, node: NodeId, peer: NodeId, under: Option<usize>) -> Trust {
+    pub(crate) fn too_many_disputes(
+        &mut self,
+        node: NodeId,
+        peer: NodeId,
+        under: Option<usize>,
+    ) -> Trust {
         let (from, to) = (self.name(peer), self.name(node));
         let reason =
             format!("the link from {from} to {to} has more resets or disputes than can be settled");
@@ -375,7 +380,7 @@ impl<'w> Prover<'w> {
     }
 
     /// Settles a send that an account lacks, although the node had got past it by `before`.
-    pub fn dispute_skipped(
+    pub(crate) fn dispute_skipped(
         &mut self,
         account: &Beliefs,
         before: Position,
@@ -438,7 +443,7 @@ impl<'w> Prover<'w> {
 
     /// A node that catches up logs batches that have run out by their dates. It then has no link by which to
     /// be held to its acknowledgements, so this does that for the receive at `position`.
-    pub fn prove_early_ack(
+    pub(crate) fn prove_early_ack(
         &mut self,
         account: &Beliefs,
         position: Position,
@@ -469,7 +474,7 @@ impl<'w> Prover<'w> {
 
     /// Whether its signer had moved to another key by `logged`, when its peer logged it. What a
     /// peer logged earlier goes on counting, so that replacing a key does not change the past.
-    pub fn is_void(
+    pub(crate) fn is_void(
         &mut self,
         commitment: &Signed<Commitment>,
         logged: Time,
@@ -492,7 +497,7 @@ impl<'w> Prover<'w> {
 
     /// A node that is back signs its old head with its new key. Until it has sealed as far as
     /// `logged`, its log does not show which key it had then, and the gap is its own.
-    pub fn unsettled_key(
+    pub(crate) fn unsettled_key(
         &mut self,
         signer: NodeId,
         logged: Time,

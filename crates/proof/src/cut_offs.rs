@@ -61,7 +61,7 @@ impl<'w> Prover<'w> {
 
     /// As [`Prover::query`], for what a why-not asks about the end of the window. At a node that counts as cut
     /// off, that is the same gap after its return as before.
-    pub fn query_unless_cut_off(
+    pub(crate) fn query_unless_cut_off(
         &mut self,
         node: NodeId,
         query: LogQuery,

@@ -8,7 +8,7 @@ use inquest_sealed::Window;
 use crate::prover::Prover;
 
 impl Prover<'_> {
-    pub fn check_directories(&mut self) -> Option<()> {
+    pub(crate) fn check_directories(&mut self) -> Option<()> {
         let (asked, pattern) = self.question.subject.about();
         let (keys, to) = (pattern?.keys_only(), self.question.scope.to);
         let kind = self.cluster.latest_program().table(keys.table())?.kind;

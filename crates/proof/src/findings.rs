@@ -66,11 +66,16 @@ pub struct Findings<'w> {
 impl AtHand for () {}
 
 impl<'w> Findings<'w> {
+    /// Only the logs that hang from a head of the seal count.
     pub fn new(
         verifier: &'w Verifier,
-        logs: HashMap<NodeId, &'w LogCheck>,
+        logs: impl IntoIterator<Item = &'w LogCheck>,
         at_hand: &'w dyn AtHand,
     ) -> Self {
+        let is_sealed = |log: &&LogCheck| {
+            verifier.seal().row(log.node()).is_some_and(|row| row.head.body == log.head().body)
+        };
+        let logs = HashMap::from_iter(logs.into_iter().filter(is_sealed).map(|it| (it.node(), it)));
         let finished: usize = logs.values().map(|log| log.finished()).sum();
         let work = WORK_AT_ONCE + WORK_PER_FINDING * finished as u64;
         let (taken, places, unquiet) = Default::default();
@@ -90,7 +95,7 @@ impl<'w> Findings<'w> {
 
     /// The result of a task that has been run.
     pub fn get(&self, node: NodeId, task: &Task) -> Option<&Found> {
-        let found = self.logs.get(&node).and_then(|log| log.agenda.use_found(task));
+        let found = self.logs.get(&node).and_then(|log| log.agenda().use_found(task));
         let taken = || self.taken_at((*self.places.read().get(&node)?.get(task)?)?);
         found.or_else(taken)
     }
@@ -117,7 +122,7 @@ impl<'w> Findings<'w> {
             let may_wait = self.is_building.load(Relaxed) && !self.is_lost.load(Relaxed);
             may_wait.then(|| self.at_hand.fetch(node, task))?
         });
-        let finished = finished.filter(|it| it.basis == basis && it.task == *task);
+        let finished = finished.filter(|it| it.basis() == basis && it.task() == task);
         self.is_lost.fetch_or(finished.is_none(), Relaxed);
         let place = finished.map(|finished| self.taken.push((node, finished)));
         self.places.write().entry(node).or_default().insert(task.clone(), place);
@@ -136,6 +141,6 @@ impl<'w> Findings<'w> {
     }
 
     fn taken_at(&self, place: usize) -> Option<&Found> {
-        Some(&self.taken.get(place)?.1.found)
+        Some(self.taken.get(place)?.1.found())
     }
 }

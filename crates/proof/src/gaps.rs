@@ -130,7 +130,7 @@ impl Prover<'_> {
 
     /// Runs a check. If any lookup in it was cut short or not served, it verifies nothing, whatever
     /// it has made of the rest: that lookup may be the one that proves a lie.
-    pub fn in_full(&mut self, check: impl FnOnce(&mut Self) -> Trust) -> Trust {
+    pub(crate) fn in_full(&mut self, check: impl FnOnce(&mut Self) -> Trust) -> Trust {
         let earlier = self.gaps.len();
         let mut trust = check(self);
         if self.gaps[earlier..].iter().any(Gap::is_undone_lookup) {

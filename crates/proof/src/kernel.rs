@@ -116,8 +116,17 @@ impl Prover<'_> {
 impl Checked {
     /// With the reason, unless it is verified.
     pub fn status(&self, prover: &Prover, at: usize) -> (Status, Option<String>) {
-        match &*prover.vertices[at].trust {
-            Trust::Verified if self.connected.get(at) == Some(&true) => (Status::Verified, None),
+        let vertex = &prover.vertices[at];
+        // A search holds the vertices between the checks, so this must still be the one that has passed them.
+        let is_the_same = || {
+            vertex.trust.is_of(at)
+                && prover.index_of(&vertex.id) == Some(at)
+                && vertex.is_as_named()
+        };
+        match &*vertex.trust {
+            Trust::Verified if self.connected.get(at) == Some(&true) && is_the_same() => {
+                (Status::Verified, None)
+            }
             Trust::Verified | Trust::Unchecked => {
                 (Status::Unverified, Some("it was not checked".to_owned()))
             }

@@ -11,7 +11,7 @@ use crate::prover::{Id, Prover};
 
 impl<'w> Prover<'w> {
     /// A lie that disproves a record of the answer is a fault of the answer.
-    pub fn admit_known(&mut self) {
+    pub(crate) fn admit_known(&mut self) {
         for lie in self.known {
             if let Some(under) = self.disproved_by(lie) {
                 self.admit_fault(lie.fault().clone(), lie.evidence(), under);

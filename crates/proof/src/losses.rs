@@ -22,7 +22,7 @@ const MAX_HALVINGS: usize = 16;
 
 impl<'w> Prover<'w> {
     /// Lists the losses in the window, at the nodes that the question or the answer is about.
-    pub fn note_losses(&mut self) {
+    pub(crate) fn note_losses(&mut self) {
         let Verifier { doubts, lost_seals, .. } = self.verifier;
         let listed =
             self.known.iter().map(|it| it.fault().node).chain(lost_seals.iter().map(|it| it.0));
@@ -52,7 +52,7 @@ impl<'w> Prover<'w> {
     }
 
     /// Any log may lack writes while a rollback awaits recovery. So may one whose admissions are unknown.
-    pub fn note_unknown_losses(&mut self) {
+    pub(crate) fn note_unknown_losses(&mut self) {
         let (asked, verifier) = (self.question.subject.about().0, self.verifier);
         let nodes = match verifier.is_rolled_back {
             true => self.seal.rows().map(|row| row.head.signer).collect(),
@@ -75,7 +75,7 @@ impl<'w> Prover<'w> {
     }
 
     /// Lists the losses in the time that a finding speaks for.
-    pub fn note_losses_under(&mut self, node: NodeId, query: &LogQuery, finding: &Finding) {
+    pub(crate) fn note_losses_under(&mut self, node: NodeId, query: &LogQuery, finding: &Finding) {
         if self.may_have_lost(node)
             && let Some(from) = self.searched_from(node, query, finding)
         {
@@ -181,7 +181,7 @@ impl<'w> Prover<'w> {
     }
 
     /// Why nobody will ever serve a page, if that is known.
-    pub fn fate_of_page(&mut self, node: NodeId, page: PageRef) -> Option<GapReason> {
+    pub(crate) fn fate_of_page(&mut self, node: NodeId, page: PageRef) -> Option<GapReason> {
         let (row, rosters) = (self.seal.row(node)?, self.cluster.rosters());
         if let Some(span) = loss_of_page(row, page).or(loss_of_window(row, &self.question.scope)) {
             return Some(GapReason::LostPages(span));

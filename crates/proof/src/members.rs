@@ -145,7 +145,7 @@ impl<'w> Prover<'w> {
     }
 
     /// A node that was out at the end of the window stays a gap, even if its readmission noted no end.
-    pub fn doubt_return(&mut self, node: NodeId, under: Option<usize>) -> Option<()> {
+    pub(crate) fn doubt_return(&mut self, node: NodeId, under: Option<usize>) -> Option<()> {
         let (rosters, to) = (self.cluster.rosters(), self.question.scope.to);
         let lacks_end =
             |&version: &u32| rosters.return_without_end(node, version).is_some_and(|it| it.1 < to);
@@ -180,7 +180,7 @@ impl<'w> Prover<'w> {
     }
 
     /// Lists the fleet and its leavers, with a gap for each node of the fleet whose log ends early.
-    pub fn list_members(&mut self) {
+    pub(crate) fn list_members(&mut self) {
         self.members = self.fleet();
         for node in self.members.clone() {
             if self.seal.row(node).is_none_or(|row| row.head.body.closed < self.question.scope.to) {

@@ -33,7 +33,7 @@ pub struct NotesRead {
     pub chains: Mutex<BTreeMap<Span, Arc<Chains>>>,
     pub lookups: Lookups,
     /// The logs that were asked whether they had sent anything, since the notaries lack their notes.
-    pub unfiled: Mutex<HashSet<NodeId>>,
+    pub(crate) unfiled: Mutex<HashSet<NodeId>>,
     found: Mutex<HashMap<Asked, Arc<FleetNotes>>>,
 }
 

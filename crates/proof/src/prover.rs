@@ -16,8 +16,9 @@ use inquest_lookups::{
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Pattern, Program, Tuple};
 use inquest_sealed::meter::FINDING_WORK;
-use inquest_sealed::{Certified, Cluster, Evidence, Fault, KnownLie, Question, Subject};
+use inquest_sealed::{Certified, Cluster, KnownLie, Question, Subject};
 
+use self::faults::Faults;
 pub use self::trust::Trust;
 pub(crate) use self::trust::{Doubt, DoubtKind};
 pub use self::vertex::{Body, Id, Vertex};
@@ -26,7 +27,7 @@ use crate::cells::Cells;
 use crate::cut_offs::CutOffs;
 use crate::findings::Findings;
 use crate::gaps::{Gap, GapReason};
-use crate::kernel::{Compared, Ledger};
+use crate::kernel::{Compared, Ledger, Mark};
 use crate::retry::Retry;
 use crate::screen::Screening;
 
@@ -38,8 +39,8 @@ pub struct Prover<'w> {
     pub logs: &'w HashMap<NodeId, &'w LogCheck>,
     pub findings: &'w Findings<'w>,
     pub cells: Cells<'w>,
-    pub ledger: Ledger<'w>,
-    pub screening: Screening,
+    pub(crate) ledger: Ledger<'w>,
+    pub(crate) screening: Screening,
     pub known: &'w [Arc<KnownLie>],
     pub forward: bool,
     /// The findings that are needed and not there yet.
@@ -55,12 +56,12 @@ pub struct Prover<'w> {
     pub relied_on: HashSet<NodeId>,
     /// The queries that may prove notes false which have been put right.
     pub misnoted: Vec<(NodeId, LogQuery)>,
-    pub convictions: HashMap<NodeId, usize>,
+    pub(crate) convictions: HashMap<NodeId, usize>,
     pub compared: Vec<Compared<'w>>,
     /// See [`Prover::charge`].
     pub work: usize,
     /// See [`Prover::spend_screening`].
-    pub unspent: AtomicUsize,
+    pub(crate) unspent: AtomicUsize,
     pub vertices: Vec<Vertex<'w>>,
     index: HashMap<Id, usize>,
     pub root: Option<usize>,
@@ -70,10 +71,9 @@ pub struct Prover<'w> {
     pub cut_offs: CutOffs,
     /// See [`Prover::doubt_guessed`].
     pub guessed_from: Option<usize>,
-    /// Each with the vertex that it was found under.
-    pub faults: Vec<(Fault, &'w Evidence, Option<usize>)>,
+    pub faults: Faults<'w>,
     /// The records that admitted evidence shows to be false.
-    pub disproved: Vec<(NodeId, Position, Trust)>,
+    pub(crate) disproved: Vec<(NodeId, Position, Trust)>,
     /// See [`Prover::find_rules`].
     pub rules: &'w Program,
     pub changes: Option<(NodeId, &'w Changes)>,
@@ -122,7 +122,7 @@ impl<'w> Prover<'w> {
             gaps: Vec::new(),
             cut_offs: CutOffs::default(),
             guessed_from: None,
-            faults: Vec::new(),
+            faults: Faults::default(),
             disproved: Vec::new(),
             rules: cluster.latest_program(),
             changes: None,
@@ -150,7 +150,7 @@ impl<'w> Prover<'w> {
     }
 
     /// Whether it has noted nothing that could bear on a later check, or that an answer shows.
-    pub fn is_blank(&self) -> bool {
+    pub(crate) fn is_blank(&self) -> bool {
         self.vertices.is_empty()
             && self.gaps.is_empty()
             && self.faults.is_empty()
@@ -323,7 +323,8 @@ impl<'w> Prover<'w> {
     /// Where the vertex is, or the earlier one with its id.
     pub fn insert(&mut self, vertex: Vertex<'w>) -> usize {
         *self.index.entry(vertex.id.clone()).or_insert_with(|| {
-            self.vertices.push(vertex);
+            self.vertices
+                .push(Vertex { trust: Mark::unchecked(Some(self.vertices.len())), ..vertex });
             self.vertices.len() - 1
         })
     }

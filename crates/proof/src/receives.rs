@@ -99,7 +99,7 @@ impl<'w> Prover<'w> {
     }
 
     /// See [`Prover::send_of`].
-    pub fn match_receive(
+    pub(crate) fn match_receive(
         &mut self,
         at: usize,
         node: NodeId,

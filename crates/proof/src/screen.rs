@@ -30,7 +30,7 @@ pub struct Screenings(HashMap<NodeId, HashMap<LogQuery, Arc<Screened>>>);
 pub struct Screened {
     /// For each account that passed, the first send that had not arrived by its end.
     pub accounts: Vec<Option<Option<Position>>>,
-    pub strangers: Vec<bool>,
+    pub(crate) strangers: Vec<bool>,
     /// The first of the findings that it lacked, which have been asked for.
     pub lacked: Option<Box<(NodeId, Task)>>,
     /// Whether it lacked a page, which may yet come.
@@ -113,7 +113,7 @@ impl<'w> Prover<'w> {
     }
 
     /// Whether a screening has ended, by this task or an earlier one that only a dispute needs.
-    pub fn stops_screening(&mut self, task: &Task) -> bool {
+    pub(crate) fn stops_screening(&mut self, task: &Task) -> bool {
         use LogQuery::{Away, Batches, LastSent, Missed, Settle};
         let is_dispute = matches!(
             task.query(),

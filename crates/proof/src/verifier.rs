@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use foldhash::HashMap;
 use inquest_lookups::{Finding, Frame, LogCheck, LogQuery, Task};
 use inquest_roster::{Doubt, Hash, NodeId, Rosters, Time};
-use inquest_sealed::losses::{left_row, readable_scope};
+use inquest_sealed::losses::{as_read_by, readable_scope};
 use inquest_sealed::meter::MAX_WORK;
 use inquest_sealed::notes::{Chains, FleetFetch, Lookup};
 use inquest_sealed::{Certified, Cluster, Fault, KnownLie, LostSeal, Meter, Question, Subject};
@@ -108,11 +108,7 @@ impl Verifier {
         let (many_vertices, max_compared) = (MANY_VERTICES, MAX_COMPARED);
         let kept_from = kept_from(scope.to, &seal, &cluster);
         let meter = Meter::for_asker(MAX_WORK, seal.rows().count());
-        let left_row = left_row(&question, cluster.rosters(), &seal);
-        let table = left_row.as_ref().map_or(seal.seal().header.table, |row| {
-            Hash::of_value("left branch", &(seal.seal().header.table, row.head.body.root))
-        });
-        let seal = seal.reading(left_row);
+        let (seal, table) = as_read_by(&question, cluster.rosters(), seal);
         let mut verifier = Self {
             cluster: cluster.clone(),
             fleet: Hash::of_value("fleet", &(table, cluster.rosters().fingerprint())),
@@ -223,7 +219,7 @@ impl Verifier {
         let Some((node, task)) = self.dating() else { return Ok(()) };
         let oldest = self.kept_from;
         if log.node() == node
-            && let Some(Ok(finding)) = log.agenda.found(&task)
+            && let Some(Ok(finding)) = log.agenda().found(&task)
             && let Finding::Dated(time) = **finding
         {
             let time = time.ok_or(Refused::TooOld { oldest })?;

@@ -50,7 +50,7 @@ impl Prover<'_> {
     }
 
     /// Counts the work of a screening against its log, at once. Cores would queue for a busy log's meter.
-    pub fn spend_screening(&mut self, node: NodeId) {
+    pub(crate) fn spend_screening(&mut self, node: NodeId) {
         let work = std::mem::take(self.unspent.get_mut());
         self.spend_now(node, work);
     }
@@ -63,7 +63,7 @@ impl Prover<'_> {
     }
 
     /// Lists a task that a limit has ended.
-    pub fn too_large(&mut self, node: NodeId, task: &Task, under: Option<usize>) {
+    pub(crate) fn too_large(&mut self, node: NodeId, task: &Task, under: Option<usize>) {
         let cut = self.cut_before(node, task).unwrap_or(Cut::TooLarge);
         self.gap(node, under, GapReason::Cut(cut));
     }
@@ -72,7 +72,7 @@ impl Prover<'_> {
         self.logs.get(&node)?.cut_before(task)
     }
 
-    pub fn can_afford(&self, work: usize) -> bool {
+    pub(crate) fn can_afford(&self, work: usize) -> bool {
         self.work.saturating_add(work) <= self.verifier.max_compared
     }
 }

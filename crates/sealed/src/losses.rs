@@ -1,7 +1,7 @@
 //! What a log is known to lack. The roster and the seal say so, and nobody can leave a part of them out.
 
 use inquest_log::{Head, PageRef};
-use inquest_roster::{Doubt, NodeId, Rosters, Signed, Time, decode};
+use inquest_roster::{Doubt, Hash, NodeId, Rosters, Signed, Time, decode};
 use itertools::Itertools;
 
 use crate::seal::{LossKind, SealedLoss};
@@ -23,9 +23,17 @@ pub fn span_at(node: NodeId, time: Time, rosters: &Rosters, seal: &Certified) ->
     lost_spans(node, rosters.doubts(), seal).find(|it| it.from < time && time <= it.until)
 }
 
+/// The seal as one question sees it, and a name for the heads that it then has.
+pub fn as_read_by(question: &Question, rosters: &Rosters, seal: Certified) -> (Certified, Hash) {
+    let (left_row, table) = (left_row(question, rosters, &seal), seal.seal().header.table);
+    let name = |row: &Row| Hash::of_value("left branch", &(table, row.head.body.root));
+    let name = left_row.as_ref().map_or(table, name);
+    (seal.reading(left_row), name)
+}
+
 /// The branch that a question reads in place of the sealed log: one that a recovery has left, and that covers its
 /// time. A `get` that names none takes the shortest. That time is in doubt or lost, so the answer has a gap too.
-pub fn left_row(question: &Question, rosters: &Rosters, seal: &Certified) -> Option<Row> {
+fn left_row(question: &Question, rosters: &Rosters, seal: &Certified) -> Option<Row> {
     let (node, named) = match question.subject {
         Subject::Get { node, .. } => (node, None),
         Subject::OnBranch { node, branch, .. } => (node, Some(branch?)),

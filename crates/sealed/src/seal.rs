@@ -220,7 +220,7 @@ impl Certified {
     }
 
     /// This seal as one question sees it, which reads a branch that the root key has noted in place of a row.
-    pub fn reading(self, left_row: Option<Row>) -> Self {
+    pub(crate) fn reading(self, left_row: Option<Row>) -> Self {
         Self { left_row: left_row.map(Arc::new), ..self }
     }
 

@@ -5,7 +5,8 @@
 use std::collections::BTreeSet;
 
 use inquest_check::answer::{Kind, Status, Vertex};
-use inquest_check::{Answer, Question, Subject};
+use inquest_check::{Answer, Question, Subject, Verifier};
+use inquest_proof::{Body, Draft, Findings, Prover};
 use inquest_roster::{Format, Hash};
 use inquest_rules::Cause;
 use itertools::Itertools;
@@ -313,4 +314,58 @@ fn the_kernel_does_not_name_the_search() {
     let texts = files.map(|it| std::fs::read_to_string(it).unwrap()).collect_vec();
     assert!(texts.iter().all(|it| !it.contains("Graph") && !it.contains("graph::")));
     assert!(texts.iter().map(|it| it.lines().count()).sum::<usize>() < 5_000);
+}
+
+/// The status that the kernel gives the root of a `why --event`, if the search meddles with its vertices.
+fn root_after(meddle: impl Fn(&mut Prover)) -> Status {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    let position = stage.put(0, ORIGIN);
+    while stage.put(1, &format!("originate({OTHER})")) < position {
+        stage.retract(1, &format!("originate({OTHER})"));
+    }
+    stage.wait(2);
+    let question = stage.question(Subject::Event { node: id(0), position });
+    let verifier =
+        Verifier::new(stage.cluster.clone(), stage.seal_of(stage.rows()), question).unwrap();
+    let mut logs = [0, 1].map(|node| verifier.open(id(node)).unwrap());
+    loop {
+        let findings = Findings::new(&verifier, &logs, &());
+        let mut prover = Prover::new(&verifier, &findings);
+        prover.root = prover.record(id(0), position, None);
+        prover.record(id(1), position, None);
+        let draft = Draft { starts: Vec::from_iter(prover.root), ..Draft::default() };
+        let mut checked = prover.check(&draft);
+        if prover.wanted.is_empty() {
+            checked.connect(&mut prover, &draft);
+            meddle(&mut prover);
+            return checked.status(&prover, 0).0;
+        }
+        let wanted = std::mem::take(&mut prover.wanted);
+        drop(prover);
+        drop(findings);
+        for (node, task) in wanted {
+            verifier.assign(&mut logs[node.index()], vec![task]);
+            logs[node.index()].run(&stage.nodes[node.index()].pages, &|| None);
+        }
+    }
+}
+
+#[test]
+fn a_search_cannot_put_another_fact_under_a_verified_mark() {
+    assert_eq!(root_after(|_| {}), Status::Verified);
+    let tricks: [fn(&mut Prover); 4] = [
+        |it| it.vertices.swap(0, 1),
+        |it| it.vertices[0].body = Body::Step(it.step_at(1).unwrap()),
+        |it| {
+            it.vertices[0].body = Body::Step(it.step_at(1).unwrap());
+            it.vertices[0].id = it.vertices[1].id.clone();
+        },
+        |it| {
+            let [root, other] = it.vertices.get_disjoint_mut([0, 1]).unwrap();
+            std::mem::swap(&mut root.trust, &mut other.trust);
+        },
+    ];
+    for (number, trick) in tricks.into_iter().enumerate() {
+        assert_eq!(root_after(trick), Status::Unverified, "trick {number}");
+    }
 }

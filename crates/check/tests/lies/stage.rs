@@ -538,7 +538,7 @@ impl Stage {
         Walk::new(self.cluster.clone(), self.seal_of(rows), question).unwrap()
     }
 
-    fn seal_of(&self, rows: Vec<Row>) -> inquest_check::Certified {
+    pub fn seal_of(&self, rows: Vec<Row>) -> inquest_check::Certified {
         let (rosters, signers) =
             (self.cluster.rosters(), self.nodes.iter().map(|node| &node.signer));
         let (head, pages) = self.fleet_log(&rows);

@@ -25,9 +25,9 @@ pub struct Basis {
 
 /// A task that was run on a sealed log's own pages. Its result holds for any question with the same basis.
 pub struct Finished {
-    pub basis: Basis,
-    pub task: Task,
-    pub found: Found,
+    pub(super) basis: Basis,
+    pub(super) task: Task,
+    pub(super) found: Found,
     pub(super) follow_ups: Vec<(NodeId, LogQuery)>,
     /// Its part of the work of its run. The check of a proof has to do that again.
     pub(super) work: usize,
@@ -45,6 +45,10 @@ impl Basis {
 }
 
 impl Finished {
+    pub fn found(&self) -> &Found {
+        &self.found
+    }
+
     pub fn basis(&self) -> Basis {
         self.basis
     }

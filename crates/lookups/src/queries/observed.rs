@@ -5,7 +5,7 @@
 
 use foldhash::HashMap;
 use inquest_log::{Key, Reach, Read, Record, Version};
-use inquest_roster::{Position, Time};
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Observed, Pattern, TableId, Tuple, Value};
 use inquest_sealed::evidence::first_that_holds;
 use inquest_sealed::history::{SNAPSHOTS_FOR_ONE, belongs, under_prefix, versions};
@@ -64,6 +64,7 @@ pub struct Seen {
 
 #[derive(Clone, Debug)]
 pub struct Observation {
+    pub node: NodeId,
     pub position: Position,
     pub logged: Time,
     pub stamp: Stamp,
@@ -283,6 +284,7 @@ impl Observation {
         let mut stamp = stamp.unwrap_or(Stamp { seen: record.time, ..Stamp::default() });
         stamp.seen = stamp.seen.min(record.time);
         (is_observed && event.cause == Cause::Input).then(|| Self {
+            node: view.head.signer,
             position: record.position,
             logged: record.time,
             stamp,

@@ -18,6 +18,7 @@ const MAX_CHAIN: usize = 8;
 
 #[derive(Debug)]
 pub struct Step {
+    pub node: NodeId,
     pub record: Record,
     /// Its date or, if it claims to be older than its block, the start of that.
     pub earliest: Time,
@@ -65,6 +66,7 @@ impl Step {
         let (before, rule, offence, is_misplaced, followed, real_trigger) = Default::default();
         let earliest = record.time;
         let mut step = Self {
+            node: view.head.signer,
             record,
             earliest,
             roster_version: 0,

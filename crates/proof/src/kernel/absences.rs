@@ -118,7 +118,7 @@ impl<'w> Prover<'w> {
     pub fn check_observed(&mut self, at: usize) {
         let (id, Scope { from, to, .. }) = (self.vertices[at].id.clone(), self.question.scope);
         let is_so = match (&id, &self.vertices[at].body) {
-            (&Id::Record(_, position), Body::Observed(it)) => Some(it.position == position),
+            (Id::Record(..), Body::Observed(_)) => Some(self.vertices[at].is_as_named()),
             (Id::Absent(node, keys), _) => {
                 self.is_seen(*node, keys, to, at).map(|is_seen| !is_seen)
             }

@@ -8,6 +8,7 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
 use inquest_sealed::Window;
 use inquest_sealed::rule::{Beliefs, Cursors, Replay, Replayed, UnknownSenders};
+use inquest_sealed::view::message_out;
 use itertools::Itertools;
 
 use crate::gaps::{Gap, GapReason};
@@ -66,7 +67,7 @@ impl<'w> Prover<'w> {
         }
     }
 
-    pub fn check_alone(&mut self, at: usize) {
+    pub(crate) fn check_alone(&mut self, at: usize) {
         let Some(step) = self.step_at(at) else { return };
         let node = self.vertices[at].id.node();
         let retry = || Retry::Record(node, step.record.position);
@@ -75,13 +76,25 @@ impl<'w> Prover<'w> {
     }
 
     /// Any message may be delayed, so one in flight is as true as its send.
-    pub fn check_in_flight(&mut self, at: usize) {
+    pub(crate) fn check_in_flight(&mut self, at: usize) {
         let Id::InFlight(sender, position) = self.vertices[at].id else { return };
         let trust = match self.query(sender, LogQuery::step(position), Some(at)) {
-            Some(Finding::Step(send)) => self.verify_record(at, send),
-            _ => Trust::unverified("its send could not be read"),
+            Some(Finding::Step(send)) if self.is_message_of(at, send) => {
+                self.verify_record(at, send)
+            }
+            Some(_) => Trust::unverified("it is not what was sent"),
+            None => Trust::unverified("its send could not be read"),
         };
         self.vertices[at].trust.settle(trust);
+    }
+
+    fn is_message_of(&self, at: usize, Step { node, record, .. }: &Step) -> bool {
+        let Body::Message { message, receiver, time } = &self.vertices[at].body else {
+            return false;
+        };
+        message_out(*node, record).as_ref() == Some(message)
+            && record.entry.event().is_some_and(|it| it.tuple.peer() == *receiver)
+            && record.time == *time
     }
 
     /// The trust due to the node's index of `pattern`, at every instant from `from` to `to`.
@@ -215,7 +228,7 @@ impl<'w> Prover<'w> {
     }
 
     /// Clause 4, once every claim has been compared.
-    pub fn agree_on_cursors(&mut self) {
+    pub(crate) fn agree_on_cursors(&mut self) {
         let overtaken = loop {
             let cursors = Cursors::of(&self.compared, |compared| compared.beliefs);
             let overtaken = map(&self.compared, |_, it| cursors.overtaken(it.beliefs, it.waiting));
@@ -314,7 +327,7 @@ impl<'w> Prover<'w> {
         trust
     }
 
-    pub fn verify_conditions(
+    pub(crate) fn verify_conditions(
         &mut self,
         node: NodeId,
         step: &Replayed,
@@ -328,7 +341,11 @@ impl<'w> Prover<'w> {
         trust
     }
 
-    pub fn verify_strangers(&mut self, strangers: &UnknownSenders, under: Option<usize>) -> Trust {
+    pub(crate) fn verify_strangers(
+        &mut self,
+        strangers: &UnknownSenders,
+        under: Option<usize>,
+    ) -> Trust {
         let mut trust = Trust::Verified;
         for peer in self.unquiet_among(strangers) {
             trust.lower_to(self.verify_beliefs(&strangers.beliefs(peer), under).0);

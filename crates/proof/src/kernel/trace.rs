@@ -200,8 +200,8 @@ impl Prover<'_> {
         self.wanted.append(&mut aside.wanted);
         self.read.extend(aside.read.drain());
         self.gaps.extend(aside.gaps.drain(..).map(|gap| Gap { under, ..gap }));
-        for (fault, evidence, _) in aside.faults.drain(..).skip(self.faults.len()) {
-            self.admit_fault(fault, evidence, under);
+        for (fault, evidence, _) in &aside.faults[self.faults.len()..] {
+            self.admit_fault(fault.clone(), evidence, under);
         }
         if let Some(flawed) = flawed {
             self.doubt_question(node, aside.vertices[flawed].trust.clone());

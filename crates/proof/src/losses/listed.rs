@@ -32,7 +32,7 @@ impl<'w> Prover<'w> {
         }
     }
 
-    pub fn lost_seals_of(&self, node: NodeId) -> impl Iterator<Item = LostSeal> + use<'w> {
+    pub(crate) fn lost_seals_of(&self, node: NodeId) -> impl Iterator<Item = LostSeal> + use<'w> {
         let first = (node, LostSeal::default());
         let own = self.verifier.lost_seals.range(first..).take_while(move |it| it.0 == node);
         own.map(|&(_, lost)| lost)

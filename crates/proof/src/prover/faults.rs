@@ -1,5 +1,7 @@
 //! Turns claims into evidence, and evidence into named faults.
 
+use std::ops::Deref;
+
 use inquest_log::Unread;
 use inquest_lookups::{Finding, LogQuery, Task};
 use inquest_roster::NodeId;
@@ -11,6 +13,28 @@ use crate::kernel::NO_EVIDENCE;
 
 /// Once a liar is named, further claims that hold against it only mark their vertices.
 const MAX_PROOFS_PER_NODE: usize = 3;
+
+/// With its evidence, and the vertex that it was found under.
+type Named<'w> = (Fault, &'w Evidence, Option<usize>);
+
+/// The nodes that the answer names. Only checked evidence adds to them.
+#[derive(Clone, Default)]
+pub struct Faults<'w>(Vec<Named<'w>>);
+
+impl Faults<'_> {
+    /// Forgets those that were found after the first `count`.
+    pub fn truncate(&mut self, count: usize) {
+        self.0.truncate(count);
+    }
+}
+
+impl<'w> Deref for Faults<'w> {
+    type Target = [Named<'w>];
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
 
 impl<'w> Prover<'w> {
     /// The trust left to a step of `node`, given a claim that holds against it.
@@ -50,7 +74,7 @@ impl<'w> Prover<'w> {
     }
 
     /// The same for one claim, whose fault is listed even beside another for the same offence.
-    pub fn prove_apart(
+    pub(crate) fn prove_apart(
         &mut self,
         node: NodeId,
         claim: &Claim,
@@ -61,14 +85,19 @@ impl<'w> Prover<'w> {
         let (evidence, fault) = &**proof;
         let trust = self.admit_fault(fault.clone(), evidence, under);
         if fault.kind == FaultKind::Lied && self.faults.iter().all(|(known, ..)| known != fault) {
-            self.faults.push((fault.clone(), evidence, under));
+            self.faults.0.push((fault.clone(), evidence, under));
         }
         Some(trust)
     }
 
     /// Whether the claims show that the node has lost data, and nothing else. It is not named for that.
     /// Beside such a loss, a claim that cannot be read is a gap.
-    pub fn is_only_a_loss(&mut self, node: NodeId, claims: &[Claim], under: Option<usize>) -> bool {
+    pub(crate) fn is_only_a_loss(
+        &mut self,
+        node: NodeId,
+        claims: &[Claim],
+        under: Option<usize>,
+    ) -> bool {
         let (mut is_loss, mut may_be_lie, mut unread) = (false, false, None);
         for task in claims.iter().map(|claim| Task::Prove(Box::new(claim.clone()))) {
             match self.find(node, &task) {
@@ -132,14 +161,14 @@ impl<'w> Prover<'w> {
     }
 
     /// Damage that a witness has made good is no part of the past, and must not change the answer.
-    pub fn admit_from_reply(&mut self, evidence: &'w Evidence) {
+    pub(crate) fn admit_from_reply(&mut self, evidence: &'w Evidence) {
         let mut gaps = self.gaps.iter().filter(|gap| gap.node == evidence.accused());
         if !matches!(evidence, Evidence::Damage(_)) || gaps.any(|gap| gap.is_undone_lookup()) {
             self.admit(evidence, None);
         }
     }
 
-    pub fn admit_fault(
+    pub(crate) fn admit_fault(
         &mut self,
         fault: Fault,
         evidence: &'w Evidence,
@@ -153,7 +182,7 @@ impl<'w> Prover<'w> {
             .extend(fault.disproves.clone().next().map(|at| (fault.node, at, trust.clone())));
         let sort = |fault: &Fault| (fault.node, fault.kind, fault.offence);
         if !self.faults.iter().any(|(known, ..)| sort(known) == sort(&fault)) {
-            self.faults.push((fault, evidence, under));
+            self.faults.0.push((fault, evidence, under));
         }
         trust
     }

@@ -17,7 +17,7 @@ impl<'w> Prover<'w> {
 
     /// The longest hold time that a node knew at the end of the window. If its log does not tell, the
     /// caller meets the same gap.
-    pub fn longest_hold_at(&mut self, node: NodeId) -> u64 {
+    pub(crate) fn longest_hold_at(&mut self, node: NodeId) -> u64 {
         let sealed = self.seal.row(node).map_or(u32::MAX, |row| row.head.roster_version);
         self.cluster.unraised_hold_ms(sealed).unwrap_or_else(|| {
             self.cluster.longest_hold_ms(self.logged_version(node).unwrap_or(sealed))

@@ -44,7 +44,7 @@ impl Trust {
     }
 
     /// For a step that a proven lie on one of its links leaves in doubt, but does not show false.
-    pub fn beside_a_lie(self) -> Self {
+    pub(crate) fn beside_a_lie(self) -> Self {
         match self {
             Self::Faulty(_) => Self::listed("its node lied about a link that it depends on"),
             other => other,

@@ -74,7 +74,7 @@ impl Id {
 impl<'w> Vertex<'w> {
     pub fn new(id: Id, body: Body<'w>, depth: usize, cited_at: Time) -> Self {
         let (block, before, runner_up, next, trigger, note, live) = Default::default();
-        let trust = Mark::UNCHECKED;
+        let trust = Mark::unchecked(None);
         Self {
             id,
             body,
@@ -89,6 +89,17 @@ impl<'w> Vertex<'w> {
             note,
             live,
             tested: false,
+        }
+    }
+
+    /// Whether its body is what its id names. [`Prover::check_in_flight`](super::Prover) sees to a message.
+    pub(crate) fn is_as_named(&self) -> bool {
+        match (&self.id, &self.body) {
+            (&Id::Record(node, at), Body::Step(it)) => (it.node, it.record.position) == (node, at),
+            (&Id::Record(node, at), Body::Observed(it)) => (it.node, it.position) == (node, at),
+            (Id::InFlight(..), Body::Message { .. })
+            | (Id::Absent(..) | Id::Still(..), Body::Absence) => true,
+            _ => false,
         }
     }
 
