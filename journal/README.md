@@ -34,7 +34,7 @@ Each entry describes its own time, so a later one may replace it. [The manual](.
 **Proofs**
 
 - [A proof is the pages that a reader touched](decisions/proofs-are-pages.md), and [evidence is a claim with its pages](decisions/claims.md).
-- A search only drafts an answer, and [a kernel checks it](decisions/a-kernel-that-checks-drafts.md).
+- A search only drafts an answer, and [a kernel checks it](decisions/a-kernel-that-checks-drafts.md), in [a crate of its own](decisions/five-crates-for-the-checker.md). An older answer has [its causes tested](decisions/testing-the-causes-of-older-answers.md).
 - There is [one rule for "verified"](decisions/one-rule.md), and [no status without its check](decisions/no-status-without-its-check.md). A receiver is [held against its senders](decisions/confrontation.md).
 
 **Causes**

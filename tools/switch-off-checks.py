@@ -24,23 +24,23 @@ class Switch(NamedTuple):
 
 
 NO_BELIEFS = (
-    "check/src/verdict/check.rs",
-    "for beliefs in &replay.beliefs {",
-    "for beliefs in &replay.beliefs[..0] {",
+    "proof/src/accounts.rs",
+    "let [Some(first), Some(last)] = account.span",
+    "if true { return (Trust::Verified, None) } let [Some(first), Some(last)] = account.span",
 )
 
 SWITCHES = [
     Switch(
         "sealed-certificate",
         "conditions::sealed_needs_the_notaries",
-        [("check/src/seal/certificate.rs", "if signed < quorum {", "if false {")],
+        [("sealed/src/seal/certificate.rs", "if signed < quorum {", "if false {")],
     ),
     Switch(
         "sealed-pages",
         "conditions::sealed_needs_the_pages_that_were_sealed",
         [
-            ("check/src/log_check.rs", "page.hash() == reference.hash", "true"),
-            ("find/src/fetched.rs", "|held| held.page.hash() == reference.hash", "|_| true"),
+            ("lookups/src/log_check.rs", "page.hash() == reference.hash", "true"),
+            ("find/src/fetched.rs", "|held| held.sent.reference() == *reference", "|_| true"),
             (
                 "log/src/pages.rs",
                 "Ok(page) if page.reference() == *reference",
@@ -51,14 +51,14 @@ SWITCHES = [
     Switch(
         "follows",
         "conditions::follows_needs_a_trigger_with_a_bearing",
-        [("check/src/queries/step.rs", "[Claim::DoesNotFollow { position }, ", "[")],
+        [("lookups/src/queries/step.rs", "vec![Claim::DoesNotFollow { position }, ", "vec![")],
     ),
     Switch(
         "matches",
         "bursts::what_a_liar_signed_and_did_not_log_is_tainted",
         [
             (
-                "check/src/queries/source.rs",
+                "lookups/src/queries/source.rs",
                 "&& message_out(self.message.tuple.peer(), send).as_ref() == Some(&self.message)",
                 "|| true",
             ),
@@ -69,29 +69,33 @@ SWITCHES = [
     Switch(
         "after",
         "confrontation::a_belief_that_was_only_just_withdrawn_is_not_a_cause",
-        [("check/src/rule/replay.rs", "false => self.accuse_key(key)?,", "false => {}")],
+        [("sealed/src/rule/replay.rs", "false => self.accuse_key(key),", "false => Ok(()),")],
     ),
     Switch(
         "before",
         "before::a_step_taken_late_cannot_be_blamed_on_a_correct_peer",
         [
             (
-                "check/src/rule/replay.rs",
-                "visit(self)?;",
-                "visit(self)?; "
-                "if self.step.is_none() && !self.due.is_empty() { self.stale.clear() }",
+                "sealed/src/rule/replay.rs",
+                "self.compare_stale()?;",
+                "if self.step.is_none() { self.stale.clear() } self.compare_stale()?;",
             )
         ],
     ),
     Switch(
         "one-cursor",
         "before::a_link_cannot_be_put_back_between_a_choice_and_a_later_step",
-        [("check/src/verdict/mod.rs", "graph.agree_on_cursors();", "")],
+        [("proof/src/kernel.rs", "self.agree_on_cursors();", "")],
     ),
     Switch(
         "connected",
         "conditions::connected_keeps_a_liar_from_framing_a_true_event",
-        [("check/src/verdict/mod.rs", "graph.demand_connection();", "")],
+        [("proof/src/kernel/connection.rs", "if vertex.trust == Trust::Verified {", "if true {")],
+    ),
+    Switch(
+        "same-vertex",
+        "drafts::a_search_cannot_put_another_fact_under_a_verified_mark",
+        [("proof/src/kernel.rs", "&& is_the_same()", "")],
     ),
     Switch(
         "beliefs",
@@ -109,8 +113,10 @@ def copy_tree(scratch: Path) -> None:
 
 
 def failing_tests(scratch: Path) -> set[str]:
-    command = ["cargo", "test", "--locked", "-p", "inquest-check", "--test", "lies"]
-    env = {**os.environ, "CARGO_TARGET_DIR": str(ROOT / "target" / "switched")}
+    command = ["cargo", "test", "--locked", "-p", "inquest-check", "--test", "lies", "--"]
+    command += [switch.test for switch in SWITCHES]
+    target = str(ROOT / "target" / "switched")
+    env = {**os.environ, "CARGO_TARGET_DIR": target, "CARGO_PROFILE_DEV_OPT_LEVEL": "0"}
     run = subprocess.run(command, check=False, cwd=scratch, env=env, capture_output=True, text=True)
     if "test result:" not in run.stdout:
         sys.exit(f"the tests did not run:\n{run.stderr}")
@@ -147,10 +153,7 @@ def main(names: list[str]) -> int:
             failing = failing_without(switch, scratch)
             noticed &= switch.test in failing
             colour = "red" if switch.test in failing else "GREEN"
-            print(
-                f"{switch.name:19}{colour:6}{switch.test} ({len(failing)} red in all)",
-                flush=True,
-            )
+            print(f"{switch.name:19}{colour:6}{switch.test}", flush=True)
     return 0 if noticed else 1
 
 

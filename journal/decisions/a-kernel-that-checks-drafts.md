@@ -62,32 +62,4 @@ Turning off cells, or the solving of sums, proved no further file.
 
 Whole answers would take megabytes, and any two changes would conflict in them. So a record has one line for each: a summary, and a hash of all but `stats`. The answers stay in the temporary folder, and a failure names the two files to compare.
 
-## What is left, and can be done mechanically
-
-Paths are under `crates/check/src`. Each crate depends only on those above it.
-
-| crate | moves in |
-|---|---|
-| `sealed` | `seal*`, `cluster`, `view`, `lookup`, `evidence/`, `rule/`, `notes*` but `notes/fetch`, `losses`, `lost_seal`, `conflict`, `attestation`, `meter`, `memo`, `cap`, `question`, `observed`, `answer*` |
-| `proof` | `queries/`, `log_check*`, `notes/fetch`, `verifier`, `verdict/{kernel*,prover*,accounts,addresses,away,cells,confront,cut_offs,directories,findings,gaps,known,losses*,members,notes,notes/filed,parallel,records,retry,screen,sends,strangers,work}` |
-| `whatif` | `verdict/{differences/{past*,round,trials*},absences/{runner*,fleet,rehearsal},notes/models}`. These are methods of `Graph`, so this takes the rewrite onto one `World`, and is not mechanical. Until then they go with `explain`. |
-| `explain` | The rest of `verdict/`, but `render*` |
-| `check` | `verdict/render*`, `saved/` |
-
-First:
-
-1. Move `Session` (from `queries/receipt.rs`), `Citations` (`queries/effects/citers.rs`) and `first_that_holds` (`queries/mod.rs`) into `rule/`. `View` caches the first two, and `notes/own.rs` calls the third.
-2. Move the `impl Prover` block of `verdict/programs.rs` into `prover/programs.rs`.
-3. Move the declarations and exports of `notes/{models,offers,suspects}` out of `verdict/notes.rs`.
-4. Make the `impl Verifier` of `verdict/mod.rs` a trait, and each `pub(crate)` that crosses a crate `pub`.
-
-`queries/` holds the search's lookups too (`trail*`, `absence*`, `effects*`), because `LogQuery` is one enum on the wire. To take those out of `proof` needs a second enum.
-
-| rename | to |
-|---|---|
-| `Toll`, `Hindrance`, `Outset` | `CureCost`, `LoggedObstacle`, `WhyNotStart` |
-| `Undoing`, `Lawful`, `Upholder` | `WhyTrials`, `HonestRun`, `SupportingBelief` |
-| `Strangers`, `Unquiet` | `UnknownSenders`, `ActiveSenders` |
-| `Sighting`, and in `verdict/observed` `Spell` and `Account` | `NodeObservation`, `Lifetime`, `Attribution` |
-| `Arrears`, `Brake`, `Crew`, `Scribe` (outside `check`) | `ReplayBacklog`, `SpareLimit`, `WorkerPool`, `LogWriter` |
-| `Graph`, `verdict/trust.rs`, `verdict/records.rs` | `Search`, `draft.rs`, `receives.rs`. Rename the seven local types called `Search` first. |
+The crates [have since been split](five-crates-for-the-checker.md), and older answers now have [their causes tested](testing-the-causes-of-older-answers.md).
