@@ -1,4 +1,4 @@
-//! Which steps are checked together, and what a [cell](crate::rule) acquits.
+//! Which steps are checked together, and what a [cell](inquest_sealed::rule) acquits.
 //!
 //! Where many vertices are added at once, all those of one block share a cell. Where a large answer grows
 //! slowly, a step shares one with the chain of steps that set it off. Both follow from the graph alone.

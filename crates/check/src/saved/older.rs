@@ -114,9 +114,13 @@ fn lacks_pages(answer: &Answer) -> bool {
 }
 
 fn is_a_known_limit(line: &str) -> bool {
+    let is_plain =
+        |word: &str| word.chars().all(|it| it.is_ascii_alphanumeric() || "._:-".contains(it));
     LIMITS.lines().any(|known| {
         let mut words = known.split(' ').zip_longest(line.split(' '));
-        words.all(|it| it.both().is_some_and(|(known, word)| known == "{}" || known == word))
+        words.all(|it| {
+            it.both().is_some_and(|(known, word)| known == word || known == "{}" && is_plain(word))
+        })
     })
 }
 

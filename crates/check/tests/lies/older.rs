@@ -144,7 +144,8 @@ fn an_older_label_passes_another_drawing_and_no_false_vertex_edge_or_conclusion(
         it.vertices.push(stranger.clone());
     };
     let link = stage.why(2, "link(r-1)").vertices.remove(0);
-    let forgeries: [&dyn Fn(&mut Answer); 17] = [
+    let forgeries: [&dyn Fn(&mut Answer); 18] = [
+        &|it| it.limits.push("only the last 64\u{a0}r-1\tforged holds were followed".to_owned()),
         &|it| {
             let (root, cause) = (it.vertices[0].id.clone(), it.vertices[0].causes[0].clone());
             it.vertices.iter_mut().find(|it| it.id == cause).unwrap().behind = Some(root);

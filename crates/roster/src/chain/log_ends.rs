@@ -21,11 +21,6 @@ impl Rosters {
         notes.find_map(|&(it, end, head)| Some((head.filter(|_| it == node)?, end)))
     }
 
-    /// The latest such head, even if the node has been let back in since.
-    pub fn last_noted_head(&self, node: NodeId) -> Option<(NotedHead, Time)> {
-        (0..=self.latest().version).rev().find_map(|version| self.noted_head(node, version))
-    }
-
     /// Every head of the node's log that a version has noted, and when it closed. The earliest comes first.
     pub fn noted_heads(&self, node: NodeId) -> impl DoubleEndedIterator<Item = (NotedHead, Time)> {
         let notes = self.versions.iter().flat_map(|it| &it.notes.log_ends);

@@ -10,7 +10,7 @@
 //! | 3. A record is that difference, and its trigger is among those changes.      | [`difference`]        |
 //! | 4. All claims of one answer agree on how far each link had got.              | [`cursors`]           |
 //!
-//! A [`cell`] is one claim about many steps of a block. `verdict::confront` settles by signatures
+//! A [`cell`] is one claim about many steps of a block. `inquest_proof::confront` settles by signatures
 //! the accounts that differ from their senders' logs.
 
 mod beliefs;
