@@ -29,7 +29,7 @@ impl Walk {
 
 impl Job {
     pub fn looked_later(&self) -> Vec<LookedLater> {
-        let found = self.check.agenda.all_found();
+        let found = self.check.agenda().all_found();
         found
             .filter_map(|(task, it)| Some((it.as_ref().ok()?.outside_window()?, task)))
             .map(|(count, task)| (task.clone(), count))
