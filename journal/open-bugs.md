@@ -34,8 +34,7 @@
 
 - Notes: no test covers the wait for busy notaries, the prefetch of a job's senders, or the bound on a file's compressed notes. With 6 of 7 notaries stopped, a `why-not` took 6 s, untraced.
   The links still cost each new window about 7 ms on 2,400 nodes. `ignored_inputs::sweep` was not run again after its last fix.
-- Notes: if the newest seal closes a segment, only the notaries that have taken it serve that segment's volume. A leader that has the seal first and withholds its pages can then make an answer partial.
-- Notes: after a `recover`, earlier times are read from the nodes' own chains, so a liar whose headers name other notes than it gave the notaries can then change a complete answer.
+- Notes: after a `recover` of a cluster that was founded before roster format 5, earlier notes are held against records, so an answer can newly name a liar whose false notes it had taken as its word.
   `why` at a liar does not show as a lead the loss of its backup route, if that came over a second before its false step.
 - The [kernel](decisions/a-kernel-that-checks-drafts.md) runs no trials, so a draft can link a bystander of the same prefix or job. The lists of observed tables are still the search's.
   Its boundary is module privacy and not a crate, the files that implement `Prover` have about 5,900 lines, and its CPU cost has not been measured.

@@ -166,7 +166,14 @@ impl Load {
             let pages =
                 block.iter().flat_map(|it| &it.pages).filter_map(|it| NotesPage::unpack(it).ok());
             let pages = Some(pages.map(Arc::new).collect());
-            Arrival { node: NodeId(node), after, closed, pages, goes_on: second > 0 }
+            Arrival {
+                node: NodeId(node),
+                after,
+                closed,
+                pages,
+                goes_on: second > 0,
+                is_bound: true,
+            }
         };
         (0..).zip(&mut self.packers).zip(events).map(block).collect()
     }

@@ -1,13 +1,12 @@
 //! Proof that a head extends an earlier one, for a notary that keeps nothing but heads.
 
-use inquest_roster::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{Fork, Peaks, Summary, peaks_of, seek};
 use crate::{Block, Head, Log, Page, Read, Unread};
 
 /// The latest blocks are listed one by one, and older ones in as few subtrees as possible.
-const RECENT_BLOCKS: usize = 32;
+pub(crate) const RECENT_BLOCKS: usize = 32;
 const MAX_STEPS: usize = RECENT_BLOCKS + 2 * 64;
 
 /// Proves a head against its base, and against any of the 32 heads before the last.
@@ -124,15 +123,15 @@ impl Extension {
         Abridged { base, steps: self.steps }
     }
 
-    /// The hash of the last block's header, if its last step is that block alone.
-    pub(crate) fn last_header(&self) -> Option<Hash> {
-        self.steps.last().filter(|(level, _)| *level == 0).map(|(_, header)| header.hash)
+    /// The last blocks that each have a step of their own, the latest first.
+    pub(crate) fn last_headers(&self) -> impl Iterator<Item = &Summary> {
+        self.steps.iter().rev().map_while(|(level, header)| (*level == 0).then_some(header))
     }
 
-    /// As [`Self::narrowed`], but it still shows the last block's header.
-    pub fn narrowed_to_last_block(&self, old: Option<&Head>) -> Self {
+    /// As [`Self::narrowed`], but it still shows the headers of so many last blocks.
+    pub fn narrowed_to_last_blocks(&self, old: Option<&Head>, blocks: usize) -> Self {
         let mut earlier = self.clone();
-        let last = earlier.steps.pop();
+        let last = earlier.steps.split_off(self.steps.len().saturating_sub(blocks));
         let mut narrow = earlier.narrowed(old);
         narrow.steps.extend(last);
         narrow

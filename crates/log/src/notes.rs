@@ -28,7 +28,7 @@ pub use self::audit::NotesAudit;
 pub use self::book::{Book, List};
 pub use self::chain::{Period, pages_for};
 pub use self::page::{Body, NotesPage};
-pub use self::proof::{NotesProof, SealedNotes, report_bytes};
+pub use self::proof::{NotesProof, SealedNotes, SealedRow, report_bytes};
 pub use self::shelf::NoteShelf;
 pub use self::writer::Plan;
 pub(crate) use self::writer::Writer;

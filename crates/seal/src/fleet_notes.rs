@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use inquest_check::seal::{CutOff, Header, Seal, Summary, next_field};
+use inquest_check::seal::{CutOff, Header, Row, Seal, Summary, next_field};
 use inquest_log::notes::fleet::{Arrival, Builder, Limits, Round, Volume};
-use inquest_roster::Time;
+use inquest_log::notes::{NotesPage, NotesProof, SealedNotes, SealedRow};
+use inquest_log::{Extension, Head};
+use inquest_roster::{Format, Rosters, Signed, Time};
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -20,6 +22,40 @@ pub struct FleetLog {
     pub builder: Builder,
     /// If that seal has closed a segment, and this notary has followed it.
     pub volume: Option<Volume>,
+}
+
+/// A head on its way into a row.
+pub(crate) struct NewHead<'a> {
+    head: &'a Head,
+    row: Option<SealedRow<'a>>,
+    must_bind: bool,
+}
+
+/// A row's new notes, and whether all new headers [name them](NotesProof::binds).
+type Taken = (SealedNotes, bool);
+
+impl<'a> NewHead<'a> {
+    pub fn of(head: &'a Signed<Head>, row: Option<&'a Row>, rosters: &Rosters) -> Self {
+        let row = row.map(|row| (&row.head.body, row.notes.as_ref()));
+        let must_bind = rosters.has_format(head.roster_version, Format::Fifth);
+        Self { head: &head.body, row, must_bind }
+    }
+
+    /// Its notes, and their pages. Notes that are not bound speak only from its end on. None if they could have
+    /// been, so that no leader can unbind them.
+    pub fn take(
+        &self,
+        proof: &NotesProof,
+        extension: &Extension,
+    ) -> Option<(Taken, Vec<Arc<NotesPage>>)> {
+        let Self { head, row, must_bind } = *self;
+        let (sealed, pages) = proof.check(row.and_then(|it| it.1), head, extension)?;
+        if !must_bind || proof.binds(row, head, extension, &pages) {
+            return Some(((sealed, true), pages));
+        }
+        let is_excused = row.is_none_or(|row| !NotesProof::can_bind(row, head));
+        is_excused.then_some(((SealedNotes { since: head.closed, ..sealed }, false), pages))
+    }
 }
 
 impl FleetLog {

@@ -12,6 +12,7 @@ use inquest_roster::{
     Era, Format, Hash, NodeId, Roster, Rosters, Signed, Standing, Time, decode, encode,
 };
 
+use crate::fleet_notes::NewHead;
 use crate::intervals::Intervals;
 use crate::{Admission, FleetLog, Holding, Report};
 
@@ -182,7 +183,10 @@ impl Tip {
         let old = self.table().row(head.signer).map(|row| &row.head.body);
         // One head that failed its proof would void the whole proposal, and a liar chose this one.
         let narrow = match notes {
-            Some(_) => extension.narrowed_to_last_block(old),
+            Some(notes) => {
+                let blocks = notes.headers().min(self.new_blocks(head) as usize);
+                extension.narrowed_to_last_blocks(old, blocks)
+            }
             None => extension.narrowed(old),
         };
         let narrow = Some(narrow).filter(|narrow| narrow.proves(old, &head.body));
@@ -194,14 +198,22 @@ impl Tip {
         let node = report.head.signer;
         let notes =
             report.notes.as_ref()?.since(self.table().row(node).and_then(|it| it.notes.as_ref()));
+        let notes = notes.with_headers_up_to(self.new_blocks(&report.head));
         (notes.bytes() <= self.max_notes_bytes()?).then_some((node, notes))
+    }
+
+    fn new_blocks(&self, head: &Signed<Head>) -> u64 {
+        let sealed = self.table().row(head.signer).map_or(0, |row| row.head.body.blocks);
+        head.body.blocks.saturating_sub(sealed)
     }
 
     /// Whether the report's notes go on from those of its node's row.
     pub fn takes_notes_of(&self, report: &Report) -> bool {
         self.abridge_notes(report).is_some_and(|(node, notes)| {
-            let sealed = self.table().row(node).and_then(|row| row.notes.as_ref());
-            notes.check(sealed, &report.head.body, &report.extension).is_some()
+            let Report { head, extension, .. } = report;
+            NewHead::of(head, self.table().row(node), &self.rosters)
+                .take(&notes, extension)
+                .is_some()
         })
     }
 
@@ -307,15 +319,19 @@ impl Tip {
                 None => Row::new(head.clone(), Vec::new()),
             };
             let at = notes.binary_search_by_key(&head.signer, |(node, _)| *node).ok();
-            let check = |at: usize| notes[at].1.check(row.notes.as_ref(), &head.body, &extension);
-            let (sealed, new) = at.and_then(check).unzip();
+            let new_head = NewHead::of(head, table.row(head.signer), &self.rosters);
+            let (taken, new) = at.and_then(|at| new_head.take(&notes[at].1, &extension)).unzip();
+            let (sealed, is_bound) = (taken.map(|it| it.0), taken.is_some_and(|it| it.1));
             let holding = holdings.binary_search_by_key(&head.signer, |it| it.signer).ok();
             (sealed.is_some() || self.excuses_notes(head, holding.map(|at| &holdings[at])))
                 .then_some(())?;
             row.notes = sealed.or(row.notes);
             pages.extend(new.iter().flatten().map(|page| (head.signer, page.clone())));
             let old = table.row(head.signer).map(|old| (old.head.body.closed, old.notes));
-            arrivals.push(Arrival::new(head.signer, old, head.body.closed, new));
+            arrivals.push(Arrival {
+                is_bound,
+                ..Arrival::new(head.signer, old, head.body.closed, new)
+            });
             table.insert(row);
         }
         for holding in holdings {

@@ -10,6 +10,7 @@ use inquest_roster::{Format, Incarnation, NodeId, Rosters, Signed, Signer, Time}
 
 use crate::circle::{CIRCLE, Circle};
 use crate::continuity::{DEPOSIT_EVERY, Inquiry};
+use crate::fleet_notes::NewHead;
 use crate::intervals::Intervals;
 use crate::ledger::{MAX_HOLDERS, takes_loss};
 use crate::lots::Lots;
@@ -127,8 +128,8 @@ impl Reporter {
         holders.truncate(MAX_HOLDERS);
         holders.sort_unstable();
         let named = self.row().is_some_and(|row| row.holders.starts_with(&holders));
-        let sealed = self.row().and_then(|row| row.notes.as_ref());
-        let has_notes = |it: &NotesProof| it.check(sealed, &head.body, &extension).is_some();
+        let new_head = NewHead::of(&head, self.row(), &self.rosters);
+        let has_notes = |it: &NotesProof| new_head.take(it, &extension).is_some();
         let owes_notes = self.rosters.has_format(head.roster_version, Format::Fifth)
             && !notes.as_ref().is_some_and(has_notes);
         let holding = (!named || owes_notes).then(|| {

@@ -3,7 +3,7 @@
 //! Those of recent seals are in memory. Each [`Volume`] is one file, named by its height, time and hash,
 //! and is in memory until that is written. Nothing waits for these files, and other notaries have the same.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -19,6 +19,8 @@ const FOLDER: &str = "fleet-notes";
 const EARLIER_BYTES: usize = 32 << 20;
 const EARLIER_SEALS: u64 = 1 << 12;
 const UNWRITTEN_BYTES: usize = 64 << 20;
+/// A later round may bring another proposal before the seal of an earlier one comes.
+const PROPOSALS: usize = 4;
 
 /// Cheap to clone, and for any thread.
 #[derive(Clone)]
@@ -38,10 +40,15 @@ struct Contents {
     /// By the last page of each tree.
     recent: BTreeMap<PageRef, Recent>,
     seals: u64,
-    /// The trees of the last proposal. They are kept apart, so that proposals displace no seal's.
-    proposed: Vec<(PageRef, Arc<[Packed]>)>,
+    /// The last few. They are kept apart, so that they displace no seal's pages.
+    proposed: VecDeque<Proposed>,
     unwritten: BTreeMap<VolumeRef, Volume>,
     written: BTreeSet<VolumeRef>,
+}
+
+struct Proposed {
+    trees: Vec<(PageRef, Arc<[Packed]>)>,
+    volume: Option<Volume>,
 }
 
 struct Recent {
@@ -90,10 +97,12 @@ impl FleetShelf {
         recent.retain(|_, it| it.used > dropped.max(seals.saturating_sub(EARLIER_SEALS)));
     }
 
-    /// Serves the head of a proposal until the next one: its seal may reach a reader before this notary.
-    pub fn propose(&self, builder: &Builder) {
+    /// Serves the pages of a proposal for a while: its seal may reach a reader before this notary.
+    pub fn propose(&self, builder: &Builder, volume: Option<Volume>) {
         let trees = builder.pages().map(|(top, pages)| (top, pages.clone())).collect();
-        self.0.contents.write().proposed = trees;
+        let proposed = &mut self.0.contents.write().proposed;
+        proposed.push_front(Proposed { trees, volume });
+        proposed.truncate(PROPOSALS);
     }
 
     /// Serves it from now on, and leaves it for [`Self::write`].
@@ -200,13 +209,16 @@ impl Pages for Reader<'_> {
             |packed: Packed| Page::unpack(&packed).ok().filter(|it| it.hash() == reference.hash);
         let later = contents.recent.range(PageRef { id, hash: Hash::default() }..);
         let trees = later.take_while(|(top, _)| top.id.block == id.block).map(|(_, it)| &it.pages);
-        let proposed = contents.proposed.iter().filter(|(top, _)| top.id.block == id.block);
+        let proposed = contents.proposed.iter().flat_map(|it| &it.trees);
+        let proposed = proposed.filter(|(top, _)| top.id.block == id.block);
         let trees = trees.chain(proposed.map(|(_, pages)| pages));
         let recent =
             trees.filter_map(|all| all.get(id.index.checked_sub(all[0].id.index)? as usize));
         let first = VolumeRef { height: id.block, time: Time(0), hash: Hash::default() };
         let unwritten = contents.unwritten.range(first..).take_while(|it| it.0.height == id.block);
-        let unwritten = unwritten.filter_map(|(_, volume)| volume.page_in_memory(id));
+        let proposed = contents.proposed.iter().flat_map(|it| &it.volume);
+        let volumes = unwritten.map(|it| it.1).chain(proposed);
+        let unwritten = volumes.filter_map(|volume| volume.page_in_memory(id));
         let in_memory = recent.cloned().chain(unwritten).find_map(is_it);
         let written = contents.written.range(first..).take_while(|it| it.height == id.block);
         let written = Vec::from_iter(written.copied());

@@ -322,6 +322,32 @@ fn any_later_row_gives_the_same_pages_in_few_steps() {
 }
 
 #[test]
+fn notes_are_bound_only_if_every_new_header_names_them() {
+    for (seed, blocks) in (1..=33).enumerate() {
+        let mut log = Writing::new(seed as u64);
+        log.write_some(3);
+        let (old, sealed) = (log.packer.head(), log.seal(None));
+        log.write_some(blocks);
+        let (head, extension) = (log.packer.head(), log.log().extension(old.blocks).unwrap());
+        let bare = NotesProof::of(&log.log(), sealed.as_ref(), usize::MAX).unwrap().unwrap();
+        let whole = bare.clone().with_headers_after(&log.log(), old.blocks).unwrap();
+        let whole: NotesProof = inquest_roster::decode(&inquest_roster::encode(&whole)).unwrap();
+        let narrow = extension.narrowed_to_last_blocks(Some(&old), whole.headers());
+        let (_, pages) = whole.check(sealed.as_ref(), &head, &narrow).unwrap();
+        let row = Some((&old, sealed.as_ref()));
+        assert!(narrow.proves(Some(&old), &head));
+        assert_eq!(whole.binds(row, &head, &narrow, &pages), blocks <= 32, "{blocks}");
+        assert_eq!(bare.binds(row, &head, &narrow, &pages), blocks == 1, "{blocks}");
+
+        // Each header that names another page than the chain has for its block is refused.
+        for left_out in 1..pages.len() {
+            let others = [&pages[..left_out], &pages[left_out + 1..]].concat();
+            assert!(!whole.binds(row, &head, &narrow, &others), "{blocks}, {left_out}");
+        }
+    }
+}
+
+#[test]
 fn a_row_takes_only_the_notes_that_its_head_names_and_that_go_on_from_its_own() {
     let [mut log, mut other] = [1, 2].map(Writing::new);
     log.write_some(5);

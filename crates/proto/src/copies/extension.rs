@@ -3,7 +3,7 @@
 use inquest_check::Row;
 use inquest_log::notes::{NotesProof, report_bytes};
 use inquest_log::{Extension, Head, Log, Pages, Read};
-use inquest_roster::Roster;
+use inquest_roster::{Format, Rosters, Signed};
 use inquest_store::LogStore;
 
 /// Proves `head` against a row of `sealed` blocks. Any head replaces a row that is missing, and the
@@ -24,10 +24,15 @@ pub(crate) fn leads_to(earlier: &Head, later: &Head, pages: &dyn Pages) -> bool 
 /// Proves the notes of `head` against `row`. Without that the head is sealed all the same.
 pub(crate) fn notes_proof(
     store: &LogStore,
-    head: &Head,
+    head: &Signed<Head>,
     row: Option<&Row>,
-    roster: &Roster,
+    rosters: &Rosters,
 ) -> Option<NotesProof> {
-    let sealed = row.and_then(|row| row.notes.as_ref());
-    NotesProof::of(&Log::new(head, &store.in_passing()), sealed, report_bytes(roster)).ok()?
+    let (sealed, pages) = (row.and_then(|row| row.notes.as_ref()), store.in_passing());
+    let log = Log::new(&head.body, &pages);
+    let proof = NotesProof::of(&log, sealed, report_bytes(rosters.latest())).ok()??;
+    match row.filter(|_| rosters.has_format(head.roster_version, Format::Fifth)) {
+        Some(row) => proof.with_headers_after(&log, row.head.body.blocks).ok(),
+        None => Some(proof),
+    }
 }

@@ -319,7 +319,7 @@ fn shelve(said: &mut NotaryOutput, shelf: &FleetShelf) -> Option<VolumeRef> {
             .for_each(|it| shelf.add(it));
         shelf.publish(builder);
     }
-    said.proposed_log.take().iter().for_each(|builder| shelf.propose(builder));
+    said.proposed_log.take().into_iter().for_each(|it| shelf.propose(&it.builder, it.volume));
     said.fleet_logs.last()?.builder.last_volume()
 }
 

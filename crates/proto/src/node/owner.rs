@@ -366,8 +366,7 @@ impl Owner {
                 life.confirm(sealed.blocks, admitted, out)?
         {
             let row = self.seal.as_ref().and_then(|(_, row)| row.as_ref());
-            let notes =
-                notes_proof(&self.store, &head.body, row, self.credentials.cluster.roster());
+            let notes = notes_proof(&self.store, &head, row, self.credentials.cluster.rosters());
             self.reporter.report(
                 now.steady,
                 head,

@@ -185,7 +185,7 @@ impl Notary {
         };
         let valid = expected.is_some_and(fits) && changes.are_signed(&self.rosters);
         if valid {
-            self.out.proposed_log = draft.fleet_log.as_ref().map(|it| it.builder.clone());
+            self.out.proposed_log.clone_from(&draft.fleet_log);
             self.height.checked = Some((hash, draft));
         }
         valid

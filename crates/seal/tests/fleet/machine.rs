@@ -302,6 +302,7 @@ impl Machine {
                 (Log::new(&head.body, &self.pages), report_bytes(self.rosters.latest()));
             let prove = || NotesProof::of(&log, self.sealed_notes.as_ref(), max_bytes).unwrap();
             let notes = self.has_notes.then(prove).flatten();
+            let notes = notes.and_then(|it| it.with_headers_after(&log, extension.base()).ok());
             process.reporter.report(now.steady, head, (extension, notes), holders, &mut reported);
         }
         let arrived = process.inbox.first_entry().filter(|entry| entry.key().0 <= at_us);

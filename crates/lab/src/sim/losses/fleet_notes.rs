@@ -78,6 +78,25 @@ fn a_notary_that_voted_for_a_volume_has_it_although_it_is_shown_only_ledgers() {
 }
 
 #[test]
+fn those_that_voted_for_a_seal_serve_its_notes_as_soon_as_any_notary_has_it() {
+    let mut trial = Trial::new(7);
+    let (from, notaries) = (trial.world.now, trial.notaries());
+    trial.flip_origins(40, &[]);
+    let (to, topics) = (trial.horizon(), vec![Topic::Inputs(Key::new())]);
+    let closer = loop {
+        match notaries.iter().find(|&&it| !trial.shelf(it).volumes().is_empty()) {
+            Some(&it) => break it,
+            None => trial.run(1),
+        }
+    };
+    let seal = trial.world.hosts[closer.index()].process.as_ref().unwrap().seal.as_ref();
+    let head = seal.unwrap().seal().header.notes().unwrap();
+    let lookup = Lookup { head, topics, from, to };
+    let serving = notaries.iter().filter(|&&it| lookup.read(&trial.shelf(it).reader()).is_ok());
+    assert!(serving.count() >= trial.world.cluster.rosters().duties().quorum());
+}
+
+#[test]
 fn new_notaries_get_the_volumes_and_all_expire_with_the_logs() {
     let mut trial = Trial::new(3);
     let (from, first) = (trial.world.now, trial.notaries());

@@ -1,7 +1,8 @@
 //! Turns one node's pages of notes into entries, or into a lag.
 //!
 //! A node lags from the end of its last head if the next comes without notes, if those have a gap or
-//! are over a limit, or if it comes late. The lag ends at the time of the first seal that has all the
+//! are over a limit, if not all its headers were shown, or if it comes late.
+//! The lag ends at the time of the first seal that has all the
 //! node's notes. What has changed meanwhile is restated, and holds from that time. Every question reads
 //! the lags, so one that follows soon after the last lasts for a while, and a liar can make only few.
 
@@ -58,6 +59,8 @@ pub struct Arrival {
     pub pages: Option<Vec<Arc<NotesPage>>>,
     /// Whether they follow the last that came.
     pub goes_on: bool,
+    /// See [`NotesProof::binds`](crate::notes::NotesProof::binds).
+    pub is_bound: bool,
 }
 
 /// All that stands for one node.
@@ -138,7 +141,7 @@ impl Arrival {
             let known = pages.iter().position(|page| Some(page.reference()) == last);
             known.inspect(|&known| drop(pages.drain(..=known))).is_some() || pages.is_empty()
         });
-        Self { node, after: row.map(|(closed, _)| closed), closed, pages, goes_on }
+        Self { node, after: row.map(|(closed, _)| closed), closed, pages, goes_on, is_bound: true }
     }
 }
 
@@ -205,7 +208,8 @@ impl Filing<'_> {
         let first = after.unwrap_or(round.horizon).plus_ms(1).max(account.floor).max(self.floor);
         let Some(pages) = &arrival.pages else { return self.lag(node, account, first, false) };
         let is_timely = (round.settled()..=round.time.plus_ms(MAX_AHEAD_MS)).contains(&closed);
-        if pages.is_empty() && is_timely && !account.lags() {
+        let is_in_step = is_timely && arrival.is_bound && !account.lags();
+        if pages.is_empty() && is_in_step {
             return;
         }
         let known = match &account.lag {
@@ -218,9 +222,8 @@ impl Filing<'_> {
         let (had, known) = (account.standing_bytes(filed), known.map_or(0, |it| it.bytes));
         let facts = replay.facts.filter(|facts| self.may_stand(facts.bytes, known));
         let is_backdated = |(at, (_, value)): &(Time, Said)| *at < first && value.dated.is_some();
-        let steps = replay.steps.filter(|steps| {
-            is_timely && !account.lags() && !(is_new && steps.iter().any(is_backdated))
-        });
+        let steps =
+            replay.steps.filter(|steps| is_in_step && !(is_new && steps.iter().any(is_backdated)));
         let is_filed = facts.as_ref().is_some_and(|facts| {
             let steps = steps.map(|all| all.into_iter().map(|(at, said)| (at.max(first), said)));
             steps.is_some_and(|steps| self.file(node, account, steps)) || {

@@ -273,7 +273,8 @@ pub fn of_logs<'a>(
             let own = last.filter(|page| page.id.block == number).map(|it| log.notes_page(&it));
             let pages = last.and(own.transpose().ok()).map(Vec::<Arc<NotesPage>>::from_iter);
             let goes_on = after.is_some();
-            arrivals.push(Arrival { node, after: after.replace(closed), closed, pages, goes_on });
+            let after = after.replace(closed);
+            arrivals.push(Arrival { node, after, closed, pages, goes_on, is_bound: true });
         }
     }
     arrivals.sort_by_key(|arrival| arrival.closed);
