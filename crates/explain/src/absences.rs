@@ -35,6 +35,7 @@ use itertools::Itertools;
 
 use self::contests::Selection;
 use self::cures::{CureCost, Goal, Way};
+use self::nominees::HonestTrials;
 use self::prefixes::Address;
 pub(crate) use self::reasons::Reason;
 use self::spare::{Spare, lacks_any};
@@ -119,6 +120,7 @@ pub(crate) struct WhyNot<'w> {
     /// The outcome, if it takes no cause.
     settled: Option<Outcome>,
     tests: Tests<'w>,
+    honest: Option<HonestTrials<'w>>,
 }
 
 impl<'w> Graph<'w> {

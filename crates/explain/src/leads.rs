@@ -19,7 +19,7 @@ use std::iter;
 use foldhash::{HashMap, HashSet};
 use inquest_log::Record;
 use inquest_lookups::{LogQuery, PAUSE_MS, QUIET_MS, Task, TrailFinding, TrailQuery};
-use inquest_proof::{GapReason, Trust};
+use inquest_proof::{GapReason, Trust, Vertex};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Pattern, Tuple, Value};
 use inquest_sealed::view::message_in;
@@ -107,6 +107,10 @@ impl<'w> Graph<'w> {
         let mut due = Due::default();
         due.breaks.extend(trails.iter().filter_map(|trail| self.break_in(trail, 0)));
         self.ask_ahead_at_liars(&due.breaks);
+        let is_faulty = |it: &Vertex| matches!(*it.trust, Trust::Faulty(_));
+        if self.vertices.iter().any(is_faulty) && self.needs_no_leads() {
+            return;
+        }
         let hidden = self.hidden_news().unwrap_or_default().into_iter().chain(self.ended_offers());
         let mut starts =
             VecDeque::from_iter(hidden.map(|(node, send, under)| (node, send, under, 0)));
@@ -211,7 +215,7 @@ impl<'w> Graph<'w> {
 
     /// Whether the fleet's inputs show that no further change in reach is behind what was asked about.
     /// The leads before the `first` lack their trails.
-    fn has_all_leads(&self, first: usize, lawful: &mut Option<Vec<HonestRun>>) -> bool {
+    fn has_all_leads(&mut self, first: usize, lawful: &mut Option<Vec<HonestRun>>) -> bool {
         let leads =
             self.trails.leads[first..].iter().filter_map(|&at| self.place_of(at)).collect_vec();
         let unserved = self.unserved_nodes();
@@ -219,6 +223,7 @@ impl<'w> Graph<'w> {
             run.is_explained_by(&leads) || !unserved.is_empty() && run.lacks_only(&unserved)
         };
         lawful.as_mut().is_some_and(|runs| runs.iter_mut().all(has_all))
+            || self.is_cured_with(&leads)
     }
 
     /// In a try that is lost: asks for the senders of each proven liar at which a trail may break.

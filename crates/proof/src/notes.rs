@@ -137,7 +137,7 @@ impl<'w> Prover<'w> {
         for &node in in_logs.iter().filter(|&&node| seal.row(node).is_some()) {
             let query = query.until(self.noted_until(node));
             match self.notes_in_log(node, LogQuery::NotesAsWritten(Box::new(query))) {
-                Some(Ok(notes)) => from_logs.push(notes),
+                Some(Ok(notes)) => from_logs.push((node, notes)),
                 Some(Err(reason)) => unknown.push((node, reason)),
                 None => {}
             }
@@ -151,10 +151,10 @@ impl<'w> Prover<'w> {
         let key = Hash::of_value("notes", &(version, &query.keys, name, &in_logs, &from_logs));
         Some(memo.get::<FleetNotes>(key).filter(|it| it.unknown == unknown).unwrap_or_else(|| {
             let mut fleet = pick(&in_logs);
-            from_logs.iter().for_each(|notes| add(notes, &mut fleet));
+            from_logs.iter().for_each(|&(node, notes)| add(node, notes, &mut fleet));
             (fleet.unknown, fleet.is_own_word) = (unknown, is_own_word);
             fleet.sort();
-            let bytes = (fleet.earlier.len() + fleet.changes.len()) * size_of::<Noted>();
+            let bytes = fleet.earlier.bytes() + size_of_val(&fleet.changes[..]);
             memo.keep(key, fleet, bytes)
         }))
     }
@@ -204,9 +204,8 @@ impl<'w> Prover<'w> {
                     };
                     let fleet = Arc::make_mut(fleet);
                     fleet.misnoted.push((node, position));
-                    fleet.earlier.retain(|it| it.node != node);
                     fleet.changes.retain(|it| it.node != node);
-                    add(notes, fleet);
+                    add(node, notes, fleet);
                     fleet.sort();
                 }
                 Some(Err(unknown)) => {
@@ -335,8 +334,8 @@ fn reaches(chains: &Chains, node: NodeId) -> bool {
     at.is_ok_and(|at| !matches!(chains.nodes[at].1, Chain::Ended))
 }
 
-fn add(from_log: &NodeNotes, fleet: &mut FleetNotes) {
-    fleet.earlier.extend_from_slice(&from_log.earlier);
+fn add(node: NodeId, from_log: &NodeNotes, fleet: &mut FleetNotes) {
+    fleet.earlier.set(node, &from_log.earlier);
     fleet.changes.extend_from_slice(&from_log.changes);
     fleet.unsearched = fleet.unsearched.max(from_log.unsearched);
 }

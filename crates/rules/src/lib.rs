@@ -41,8 +41,8 @@ pub use event::{Cause, Derivation, Event, MAX_SUPPORT, RuleId, Support};
 pub use follows::Misstep;
 pub use ipnet::IpNet;
 pub use model::{
-    Bounds, Candidate, Changed, Checkpoint, KeySet, Model, Pin, Recall, Selections, Settled, Slice,
-    Unsettled,
+    Bounds, Candidate, Changed, Checkpoint, KeySet, Leeway, Model, Pin, Recall, Selections,
+    Settled, Slice, Unsettled,
 };
 pub use obstacles::{Needs, Obstacle, Way};
 pub use pattern::Pattern;

@@ -1,5 +1,6 @@
 //! The whole fleet's inputs and resets over a period, as each node has noted its own.
 
+mod by_node;
 mod chains;
 mod fetch;
 mod filed;
@@ -18,6 +19,7 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
 use serde::{Deserialize, Serialize};
 
+pub use self::by_node::ByNode;
 pub use self::chains::{Chain, Chains, Span};
 pub use self::fetch::{NotesReply, NotesRequest, Wanted};
 pub use self::filed::{Either, FleetFetch, FleetPages, Guesses, Reading};
@@ -42,7 +44,7 @@ pub struct NotesQuery {
 pub struct FleetNotes {
     /// By node and position: the last note of each key that stands at `from`, or was removed after
     /// `since`, and each reset after `since` of a session that has not been opened again by `from`.
-    pub earlier: Vec<Noted>,
+    pub earlier: ByNode,
     /// All after `from` and up to `to`, by time, node and position.
     pub changes: Vec<Noted>,
     /// By node: whose notes are missing, or end early.

@@ -68,7 +68,7 @@ impl Stage {
         reply.bytes()
     }
 
-    fn words(&self, notes: &[Noted]) -> Vec<String> {
+    fn words<'a>(&self, notes: impl IntoIterator<Item = &'a Noted>) -> Vec<String> {
         let (program, roster) = (self.cluster.latest_program(), self.cluster.roster());
         let text = |tuple: &inquest_rules::Tuple| program.show(tuple, roster);
         let words = |Noted { node, what, .. }: &Noted| match what {
@@ -84,7 +84,7 @@ impl Stage {
             Note::Reset { peer, .. } => format!("r-{} resets r-{}", node.0, peer.0),
             Note::Opened { peer } => format!("r-{} hears r-{}", node.0, peer.0),
         };
-        notes.iter().map(words).collect()
+        notes.into_iter().map(words).collect()
     }
 }
 
@@ -193,11 +193,8 @@ fn pages_of_notes_give_what_the_logs_give_and_take_no_request() {
             let rows = Vec::from_iter(stage.nodes.iter_mut().map(|node| node.notes.take()));
             assert_eq!(stage.notes_for(&query).0, noted, "seed {seed}");
             let logged = only_records.notes_for(&query).0;
-            for (one, other) in
-                [(&noted.earlier, &logged.earlier), (&noted.changes, &logged.changes)]
-            {
-                assert_eq!(stage.words(one), stage.words(other), "seed {seed}");
-            }
+            assert_eq!(stage.words(&noted.earlier), stage.words(&logged.earlier), "seed {seed}");
+            assert_eq!(stage.words(&noted.changes), stage.words(&logged.changes), "seed {seed}");
             assert_eq!((noted, requests), (logged, 0), "seed {seed}");
             stage.nodes.iter_mut().zip(rows).for_each(|(node, row)| node.notes = row);
         }

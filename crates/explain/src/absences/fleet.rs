@@ -202,14 +202,19 @@ impl<'w> Graph<'w> {
         let (mut model, [shared, own]) = (self.models().model_of(slice, &notes, End::First), notes);
         let fleet = Fleet { roster, own, shared };
         let usual = self.cluster.program(roster.version).map(|it| &**it);
-        let unknown: HashSet<_> = fleet.unknown().map(|it| it.0).collect();
+        let is_alike = self.cluster.only_program().is_some();
         for (node, _) in self.cluster.roster().members() {
-            model.set_rules(node, usual.filter(|_| roster.is_active(node)));
+            if !(is_alike && roster.is_active(node)) {
+                model.set_rules(node, usual.filter(|_| roster.is_active(node)));
+            }
         }
-        let known = roster.active().filter(|node| !unknown.contains(node)).collect_vec();
-        let programs =
-            self.prover.programs_at(&known, self.prover.question.scope.to, self.prover.root);
-        known.into_iter().zip(programs).for_each(|(node, program)| model.set_rules(node, program));
+        if !is_alike {
+            let unknown: HashSet<_> = fleet.unknown().map(|it| it.0).collect();
+            let known = roster.active().filter(|node| !unknown.contains(node)).collect_vec();
+            let (to, root) = (self.question.scope.to, self.root);
+            let programs = self.programs_at(&known, to, root);
+            known.into_iter().zip(programs).for_each(|(node, it)| model.set_rules(node, it));
+        }
         Some((fleet, model))
     }
 
@@ -400,8 +405,7 @@ impl<'w> Graph<'w> {
 impl Fleet<'_> {
     /// All notes but the first values of shared inputs that forbid nothing.
     pub fn changes(&self, program: &Program) -> impl Iterator<Item = &Noted> {
-        let mut tables = self.shared.tables().iter();
-        let shared = match tables.any(|&it| program.is_negated(it)) {
+        let shared = match self.shared.earlier.has_table(|it| program.is_negated(it)) {
             true => Either::Left(self.shared.earlier.iter()),
             false => Either::Right(self.shared.eventful()),
         };

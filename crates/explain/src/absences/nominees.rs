@@ -4,6 +4,8 @@
 //! that it came over are nominated. Nothing here is verified: the search follows those links through
 //! the logs, and names only what it finds there.
 
+mod leads;
+
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
@@ -15,6 +17,7 @@ use inquest_sealed::notes::{Note, Noted};
 use itertools::Itertools;
 use serde::Serialize;
 
+pub(super) use self::leads::HonestTrials;
 use super::fleet::{Fleet, grounds};
 use crate::graph::Graph;
 use crate::notes::unnoted_offers;
@@ -106,13 +109,8 @@ impl<'w> Graph<'w> {
             };
             return Some((nominees, 0));
         }
-        let (fleet, mut model) = self.load_fleet(roster, &asked)?;
-        let mut work_left = self.verifier.max_tried as u64;
-        if model.settle(&mut work_left).is_err() {
-            return Some((Nominees::All, 0));
-        }
-        let (base, (links, paths)) = (model.checkpoint(), Default::default());
-        let mut trials = Nominating { model, base, program, node, asked, work_left, links, paths };
+        let (fleet, trials) = self.trials_on_notes(roster, node, asked)?;
+        let Some(mut trials) = trials else { return Some((Nominees::All, 0)) };
         let is_as_logged = self.pin_holdups(root, &mut trials, &found.spare);
         if !self.wanted.is_empty() {
             return None;
@@ -150,15 +148,9 @@ impl<'w> Graph<'w> {
         node: NodeId,
         asked: &Pattern,
     ) -> Option<bool> {
-        let program = &**self.cluster.program(roster.version)?;
-        let (fleet, mut model) =
-            self.load_fleet(roster, asked).filter(|_| self.wanted.is_empty())?;
-        let mut work_left = self.verifier.max_tried as u64;
-        if model.settle(&mut work_left).is_err() {
-            return Some(true);
-        }
-        let (base, asked, (links, paths)) = (model.checkpoint(), asked.clone(), Default::default());
-        let mut trials = Nominating { model, base, program, node, asked, work_left, links, paths };
+        let (fleet, trials) = self.trials_on_notes(roster, node, asked.clone())?;
+        let Some(mut trials) = trials else { return Some(true) };
+        let program = trials.program;
         let undo = |noted| Undo::of(noted, program, roster).or_else(|| Undo::of_new(noted));
         let undoings =
             fleet.changes(program).filter_map(undo).chain(Undo::of_links(&fleet, roster));
@@ -169,6 +161,24 @@ impl<'w> Graph<'w> {
         });
         self.spend(node, self.verifier.max_tried - trials.work_left as usize);
         Some(is_cured)
+    }
+
+    /// The inner is None if the fleet does not settle, and the outer while a finding is wanted.
+    fn trials_on_notes(
+        &mut self,
+        roster: &'w Roster,
+        node: NodeId,
+        asked: Pattern,
+    ) -> Option<(Fleet<'w>, Option<Nominating<'w>>)> {
+        let program = &**self.cluster.program(roster.version)?;
+        let (fleet, mut model) =
+            self.load_fleet(roster, &asked).filter(|_| self.wanted.is_empty())?;
+        let mut work_left = self.verifier.max_tried as u64;
+        let trials = model.settle(&mut work_left).ok().map(|()| {
+            let (base, (links, paths)) = (model.checkpoint(), Default::default());
+            Nominating { model, base, program, node, asked, work_left, links, paths }
+        });
+        Some((fleet, trials))
     }
 
     /// Where the inputs give what the logs lack, a liar or a message in flight holds it up. Nominates its

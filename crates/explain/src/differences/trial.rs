@@ -10,7 +10,6 @@ mod tested;
 mod upkeep;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use inquest_lookups::Transition;
@@ -20,10 +19,13 @@ use inquest_rules::{Kind, Model, Pin, Program, Tuple, Unsettled};
 use itertools::{Itertools, iproduct};
 use parking_lot::Mutex;
 
+use self::subsets::Family;
 pub(super) use self::tested::Tested;
 use super::past::{Ends, Hidden, Keys, SupportingBelief, Unfit};
 use super::search::Place;
-use super::trials::{Change, Edit, Group, Origin, Set, Trials, Untaken, fingerprint, minus};
+use super::trials::{
+    Change, Edit, Group, Origin, Proofs, Set, Trials, Untaken, fingerprint, minus,
+};
 use crate::graph::KeptTrials;
 
 /// The most changes that are weighed. Each takes a trial, and some take one for each of the others.
@@ -68,20 +70,13 @@ pub(super) struct Trial<'w> {
     walked: HashSet<(NodeId, Tuple)>,
     /// With the fingerprint of these trials, if they have one.
     earlier: Option<(&'w Outcomes, u64)>,
-    /// By whether all changes are undone or none, and by the further edits.
-    far: HashMap<(bool, u64), Option<Far>>,
+    /// By the fingerprint of the further edits.
+    families: HashMap<u64, Family<'w>>,
 }
 
-/// See [`Trials::far_from`].
-type Far = (Option<Tuple>, Set);
-
-/// What the trials of one question have given, by their fingerprints. It outlasts a try at the verdict.
+/// What the trials of one question have shown, by their fingerprints. It outlasts a try at the verdict.
 #[derive(Default)]
-pub(crate) struct Outcomes {
-    /// Each with its work.
-    values: Mutex<HashMap<u64, (Option<Tuple>, u64)>>,
-    reaches: Mutex<HashMap<u64, Option<Arc<[u128]>>>>,
-}
+pub(crate) struct Outcomes(Mutex<HashMap<u64, Proofs>>);
 
 impl<'w> Trial<'w> {
     pub fn new(
@@ -90,13 +85,13 @@ impl<'w> Trial<'w> {
         node: NodeId,
         change: &'w Transition,
     ) -> Self {
-        let (values, upholders, walked, far) = Default::default();
+        let (values, upholders, walked, families) = Default::default();
         let busy = trials.changes().iter().position(|it| it.origin == Origin::Group(Group::Busy));
         let (names, outcomes) =
             (verifier.cluster().latest_program(), &KeptTrials::of(verifier).outcomes);
         let own = trials.fingerprint().filter(|_| !change.keys.is_message());
         let earlier = own.map(|it| (outcomes, fingerprint(&(it, node, &change.keys))));
-        Self { trials, names, node, change, busy, values, upholders, walked, earlier, far }
+        Self { trials, names, node, change, busy, values, upholders, walked, earlier, families }
     }
 
     /// Before the first step: a number that only those share whose steps all end alike.
@@ -606,9 +601,12 @@ impl<'w> Trial<'w> {
         let edits = untaken.iter().map(|(node, key, _)| (*node, Edit::Pin(key.clone(), None)));
         let (node, change, mut undone) = (self.node, self.change, self.trials.resets_of(receiver));
         undone.extend(without.iter().copied());
-        self.trials.with_edits(&undone, &edits.collect_vec(), |model, _| {
-            model.select(node, &change.keys).next() != change.after.as_ref()
-        })
+        let moves =
+            |model: &Model| model.select(node, &change.keys).next() != change.after.as_ref();
+        match self.trials.is_unique() {
+            true => self.trials.at_one((node, &change.keys), &undone, &edits.collect_vec(), moves),
+            false => self.trials.with_edits(&undone, &edits.collect_vec(), |model, _| moves(model)),
+        }
     }
 
     /// Each of a set that is the last change to its key, with all changes to that key. Latest first.
@@ -630,44 +628,30 @@ impl<'w> Trial<'w> {
             return Ok(value.clone());
         }
         let value = self.outcome(undone, &[])?;
-        let Self { trials, names, node, change, upholders, walked, .. } = self;
-        if let Some(start) = value.clone().map(|it| (*node, it)).filter(|it| !walked.contains(it)) {
-            let allowed = trials.work_left();
-            let mut left = allowed;
-            let is_walked = trials.at_one((*node, &change.keys), undone, &[], |model| {
-                add_upholders(model, names, vec![start], walked, upholders, &mut left)
-            })?;
-            trials.spend((allowed - left).min(trials.work_left()) as usize)?;
-            is_walked.map_err(|_| Unfit::TooLarge)?;
+        if let Some(start) = value.clone().map(|it| (self.node, it))
+            && !self.walked.contains(&start)
+        {
+            self.walk_from(start, undone)?;
         }
         self.values.insert(undone.clone(), value.clone());
         Ok(value)
     }
 
-    /// It costs as much work if an earlier try has found it.
-    fn outcome(
-        &mut self,
-        undone: &Set,
-        edits: &[(NodeId, Edit<'w>)],
-    ) -> Result<Option<Tuple>, Unfit> {
-        if let Some(value) = self.outcome_at_an_end(undone, edits) {
-            return self.trials.spend_at_one(edits.len()).map(|()| value);
-        }
-        let earlier = self
-            .earlier
-            .map(|(all, own)| (all, fingerprint(&(own, self.trials.state_without(undone), edits))));
-        if let Some((value, work)) =
-            earlier.and_then(|(all, key)| all.values.lock().get(&key).cloned())
-        {
-            return self.trials.spend(work as usize).map(|()| value);
-        }
-        let ((node, keys), before) = ((self.node, &self.change.keys), self.trials.work_left());
-        let read = |model: &Model| model.select(node, keys).next().cloned();
-        let value = self.trials.at_one((node, keys), undone, edits, read)?;
-        if let Some((all, key)) = earlier {
-            all.values.lock().insert(key, (value.clone(), before - self.trials.work_left()));
-        }
-        Ok(value)
+    /// Adds the beliefs that the value of a trial rests on.
+    fn walk_from(&mut self, start: (NodeId, Tuple), undone: &Set) -> Result<(), Unfit> {
+        self.begin_family(&[], true);
+        let Self { trials, names, node, change, upholders, walked, families, .. } = self;
+        let (allowed, value) = (trials.work_left(), start.1.clone());
+        let mut left = allowed;
+        let walk =
+            |model: &Model| add_upholders(model, names, vec![start], walked, upholders, &mut left);
+        let nearby = families.get_mut(&Family::PLAIN).and_then(|it| it.nearby.as_mut());
+        let is_walked = match nearby.and_then(|it| it.with_way(trials, undone, &value)) {
+            Some(model) => trials.spend_at_one(0).map(|()| walk(model)),
+            None => trials.at_one((*node, &change.keys), undone, &[], walk),
+        }?;
+        trials.spend((allowed - left).min(trials.work_left()) as usize)?;
+        is_walked.map_err(|_| Unfit::TooLarge)
     }
 
     fn those(&self, counts: impl Fn(&Change) -> bool) -> Set {

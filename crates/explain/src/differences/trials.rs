@@ -1,7 +1,7 @@
 //! Runs a [`Model`] with any of a period's changes undone.
 
 mod contrasts;
-mod reach;
+mod nearby;
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +17,7 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Changed, Checkpoint, Model, Pattern, Pin, Program, Tuple};
 use itertools::Itertools;
 
+pub(super) use self::nearby::{Nearby, Proofs};
 use super::past::Unfit;
 use super::search::Place;
 pub(super) use crate::notes::End;
@@ -121,6 +122,8 @@ pub(super) struct Trials<'w> {
     is_unique: bool,
     /// See [`Track::numbers`].
     numbers: OnceCell<Vec<Vec<u32>>>,
+    /// The track of each, by receiver and sender.
+    sessions: OnceCell<HashMap<(NodeId, NodeId), usize>>,
     work_left: u64,
     budget: u64,
     reported: u64,
@@ -340,6 +343,7 @@ impl<'w> Trials<'w> {
             late_sends,
             is_unique,
             numbers: OnceCell::new(),
+            sessions: OnceCell::new(),
             work_left,
             budget,
             reported: budget,
@@ -520,20 +524,18 @@ impl<'w> Trials<'w> {
         self.spend(WORK_AT_ONE + self.changes().len() / 16 + edits)
     }
 
-    /// Which of its values each key, session and pin has. Many sets leave a flapping key with the same one.
-    pub fn state_without(&self, undone: &Set) -> Vec<u32> {
-        let tracks = &self.script.tracks;
-        let numbers = self.numbers.get_or_init(|| tracks.iter().map(Track::numbers).collect());
-        let number = |(track, numbers): (&Track, &Vec<u32>)| {
-            track.turns.iter().rposition(|it| !undone.contains(it.0)).map_or(0, |at| numbers[at])
-        };
-        tracks.iter().zip(numbers).map(number).collect()
-    }
-
     /// Whether a receiver has no session with a sender.
     pub fn is_down(&self, undone: &Set, receiver: NodeId, sender: NodeId) -> bool {
-        let mut own = self.script.tracks.iter().filter(|it| it.node == receiver);
-        own.any(|it| matches!(it.without(undone), &Edit::Session(peer, false) if peer == sender))
+        let tracks = &self.script.tracks;
+        let sessions = self.sessions.get_or_init(|| {
+            let ends = |(at, it): (_, &Track)| match it.first {
+                Edit::Session(sender, _) => Some(((it.node, sender), at)),
+                _ => None,
+            };
+            tracks.iter().enumerate().filter_map(ends).collect()
+        });
+        let track = sessions.get(&(receiver, sender));
+        track.is_some_and(|&at| matches!(tracks[at].without(undone), Edit::Session(_, false)))
     }
 
     /// A number that differs for trials that could end otherwise. None unless each has the same outcome

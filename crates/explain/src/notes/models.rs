@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use inquest_proof::MAX_TRIED;
 use inquest_roster::{Hash, NodeId, encode};
 use inquest_rules::{Model, Recall, Selections, Settled, Slice, Tuple, Unsettled};
@@ -11,6 +11,9 @@ use inquest_sealed::{Cluster, Memo};
 use itertools::Itertools;
 
 use crate::graph::Graph;
+
+/// About what a model takes for each node beside the topology that it shares.
+const REWOUND_BYTES: usize = 512;
 
 /// Of the period that some notes are about.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -72,7 +75,7 @@ impl<'w> Models<'w> {
         let notes = parts.iter().flat_map(|notes| standing(notes, end)).collect_vec();
         let (memo, key) = (self.cluster.memo(), hash(self.name_of(&slice).0.into(), &notes));
         if let Some(kept) = memo.get::<Kept>(key) {
-            *work = work.checked_sub(kept.1).filter(|&left| left > 0).ok_or(Unsettled)?;
+            spend(work, kept.1)?;
             return Ok(Model::resume(slice, &kept.0));
         }
         let (mut model, before) = (self.model_of(slice, parts, end), *work);
@@ -81,6 +84,40 @@ impl<'w> Models<'w> {
         let bytes = settled.bytes();
         memo.keep(key, Kept(settled, before - *work), bytes);
         Ok(model)
+    }
+
+    /// Takes a model with one settled state from the end of the period of its notes to the start. It takes as much
+    /// of `work` as if nothing were shared.
+    pub fn rewind(
+        &self,
+        model: &mut Model,
+        parts: &[Arc<FleetNotes>],
+        work: &mut u64,
+    ) -> Result<(), Unsettled> {
+        let serials = parts.iter().map(|it| it.serial()).collect_vec();
+        let key = Hash::of_value("rewound fleet", &(self.name_of(model.slice()), serials));
+        if let Some(kept) = self.cluster.memo().get::<Kept>(key) {
+            model.restore(&kept.0);
+            return spend(work, kept.1);
+        }
+        let mut seen = HashSet::default();
+        for noted in parts.iter().flat_map(|it| &it.changes).filter(|it| seen.insert(subject(it))) {
+            match &noted.what {
+                Note::Input { before: Some(tuple), .. } => model.give(noted.node, tuple),
+                Note::Input { tuple, .. } => model.take(noted.node, tuple),
+                &(Note::Reset { peer, .. } | Note::Opened { peer }) => {
+                    let mut earlier = parts.iter().flat_map(|it| it.earlier.of(noted.node));
+                    let was_down = earlier
+                        .any(|it| matches!(it.what, Note::Reset { peer: it, .. } if it == peer));
+                    model.set_session(noted.node, peer, !was_down);
+                }
+            }
+        }
+        let before = *work;
+        model.settle(work)?;
+        let bytes = REWOUND_BYTES * self.cluster.roster().nodes.len();
+        self.cluster.memo().keep(key, Kept(model.save(), before - *work), bytes);
+        Ok(())
     }
 
     fn blank_model(&self, slice: Arc<Slice<'w>>) -> Model<'w> {
@@ -105,21 +142,25 @@ impl<'w> Models<'w> {
             return Some(());
         }
         let last = memo.get::<Topology>(latest);
-        let old = last.as_deref().map(|Topology(settled, notes, end)| {
+        let (nothing, mut changed) = (FleetNotes::default(), Vec::new());
+        let old = last.as_deref().map_or((&nothing, end), |Topology(settled, notes, end)| {
             model.restore(settled);
-            standing(notes, *end)
+            (notes, *end)
         });
-        let (old, new) = (old.unwrap_or_default(), standing(whole, end));
-        let [old, new] = [&old, &new].map(|it| it.chunk_by(|one, other| one.node == other.node));
-        for pair in old.merge_join_by(new, |old, new| old[0].node.cmp(&new[0].node)) {
-            let (old, new) = pair.or_default();
-            if old != new {
-                old.iter().for_each(|it| apply(model, it, false));
-                new.iter().for_each(|it| apply(model, it, true));
-            }
+        for (notes, _) in [old, (whole, end)].into_iter().filter(|it| it.1 == End::Last) {
+            changed.extend(notes.changes.iter().map(|it| it.node));
+        }
+        changed.sort_unstable();
+        for node in whole.earlier.apart_from(&old.0.earlier).merge(changed).dedup() {
+            let [old, new] = [old, (whole, end)].map(|(notes, end)| standing_at(notes, node, end));
+            let kept = new.iter().take_while(|_| !old.is_empty());
+            let kept: HashMap<_, _> = kept.map(|it| (subject(it), &it.what)).collect();
+            let gone = old.iter().filter(|it| kept.get(&subject(it)) != Some(&&it.what));
+            gone.for_each(|it| apply(model, it, false));
+            new.iter().for_each(|it| apply(model, it, true));
         }
         if model.settle(&mut (MAX_TRIED as u64)).is_ok() {
-            let bytes = model.save().bytes();
+            let bytes = whole.earlier.bytes();
             memo.keep(latest, Topology(model.save(), whole.clone(), end), bytes);
             memo.keep(own, model.save(), bytes);
         }
@@ -157,6 +198,11 @@ impl SliceMemo {
     }
 }
 
+fn spend(work: &mut u64, spent: u64) -> Result<(), Unsettled> {
+    *work = work.checked_sub(spent).filter(|&left| left > 0).ok_or(Unsettled)?;
+    Ok(())
+}
+
 /// Makes a note stand in a model, or no longer.
 fn apply(model: &mut Model, &Noted { node, ref what, .. }: &Noted, stands: bool) {
     match what {
@@ -169,15 +215,20 @@ fn apply(model: &mut Model, &Noted { node, ref what, .. }: &Noted, stands: bool)
 
 /// The inputs and resets that stand at one end, by node and position.
 fn standing(notes: &FleetNotes, end: End) -> Vec<&Noted> {
-    let changes = if end == End::Last { &notes.changes[..] } else { &[] };
-    let mut changed = HashSet::default();
-    let last = changes.iter().rev().filter(|it| changed.insert(subject(it))).collect_vec();
-    let nodes: HashSet<_> = changed.iter().map(|(node, _)| *node).collect();
-    let is_kept = |it: &&Noted| !nodes.contains(&it.node) || !changed.contains(&subject(it));
-    let last = last.into_iter().sorted_by_key(|it| (it.node, it.position));
-    let all = notes.earlier.iter().filter(is_kept);
-    let all =
-        all.merge_by(last, |one, other| (one.node, one.position) < (other.node, other.position));
+    let changed = notes.changes.iter().map(|it| it.node).sorted_unstable();
+    let nodes = notes.earlier.iter().map(|it| it.node).merge(changed).dedup();
+    nodes.flat_map(|node| standing_at(notes, node, end)).collect()
+}
+
+fn standing_at(notes: &FleetNotes, node: NodeId, end: End) -> Vec<&Noted> {
+    let earlier = notes.earlier.of(node);
+    let changes = notes.by(node).skip(earlier.len()).take_while(|_| end == End::Last);
+    let (mut last, mut changed) = (changes.collect_vec(), HashSet::default());
+    last.reverse();
+    last.retain(|it| changed.insert(subject(it)));
+    last.sort_by_key(|it| it.position);
+    let kept = earlier.iter().filter(|it| !changed.contains(&subject(it)));
+    let all = kept.merge_by(last, |one, other| one.position < other.position);
     all.filter(|it| matches!(it.what, Note::Input { present: true, .. } | Note::Reset { .. }))
         .collect()
 }

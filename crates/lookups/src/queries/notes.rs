@@ -40,7 +40,7 @@ impl NodeNotes {
     pub(super) fn as_written(view: &View, query: &NotesQuery) -> Read<Self> {
         match in_own_pages(view, query)? {
             Some(FleetNotes { earlier, changes, .. }) => {
-                Ok(Self { earlier, changes, unsearched: None })
+                Ok(Self { earlier: earlier.iter().cloned().collect(), changes, unsearched: None })
             }
             None => Self::read(view, query),
         }

@@ -69,12 +69,13 @@ impl Prover<'_> {
             Err(unfiled) => return Some(Err(unfiled)),
         };
         let is_frozen = |it: &Lag| it.is_frozen && self.noted_until(it.node) <= it.after;
-        let (frozen, lagging): (Vec<_>, Vec<_>) = lacks.lags().into_iter().partition(is_frozen);
+        let (frozen, lagging): (Vec<_>, Vec<_>) = lacks.lags().iter().copied().partition(is_frozen);
         let back =
             self.back_since_cut_off().filter(|&node| frozen.iter().all(|it| it.node != node));
         let mut in_logs = Vec::from_iter(lagging.iter().map(|it| it.node).chain(back));
         in_logs.extend(lacks.falling_short(query, self.rules));
-        let pick = |apart: &[NodeId]| notes.pick(query, apart);
+        let cluster = self.cluster;
+        let pick = |apart: &[NodeId]| notes.pick(query, apart, cluster);
         self.put_together(query, in_logs, Vec::new(), (notes.name_of(query), true), pick).map(Ok)
     }
 
@@ -117,8 +118,7 @@ impl Prover<'_> {
     /// In order, the nodes whose own logs must tell. One that is still silent has nothing to add.
     fn lagging(&self, found: &Reading) -> Vec<NodeId> {
         let end = |node| self.seal.row(node).map(|row| row.head.body.closed);
-        let lags =
-            found.lags().into_iter().filter(|it| !it.is_frozen || end(it.node) > Some(it.after));
+        let lags = found.lags().iter().filter(|it| !it.is_frozen || end(it.node) > Some(it.after));
         lags.map(|it| it.node).dedup().collect()
     }
 
@@ -138,13 +138,13 @@ impl Prover<'_> {
         let (own, cluster) = (&self.verifier.notes.lookups, self.cluster);
         let known = own.read.lock().get(&lookup).cloned();
         let read = || match own.is_offline {
-            true => Reading::of(&lookup, &own.pages, cluster.memo(), |it| own.pages.has_all(it)),
+            true => Reading::of(&lookup, &own.pages, cluster.memo(), |it| own.pages.has_all(it))
+                .map(Arc::new),
             false => {
-                let pages = Either(&own.pages, cluster.fleet_pages());
-                Reading::of(&lookup, &pages, cluster.memo(), |_| true)
+                Reading::shared(&lookup, &Either(&own.pages, cluster.fleet_pages()), cluster.memo())
             }
         };
-        match known.map_or_else(|| read().map(Arc::new), Ok) {
+        match known.map_or_else(read, Ok) {
             Ok(found) => {
                 own.read.lock().entry(lookup).or_insert_with(|| found.clone());
                 Some(Some(found).filter(|it| it.is_covered).ok_or(Unfiled::Earlier))

@@ -98,6 +98,16 @@ impl<'p> Slice<'p> {
         self.versions[0].program.nodes_named(&key.key_only()).next()
     }
 
+    /// Under shortest paths, whether an input's key can alter only the value that its node has by itself.
+    pub fn alters_no_link(&self, key: &Tuple) -> bool {
+        self.shape.as_ref().is_some_and(|shape| {
+            let rules = self.versions.iter().flat_map(|it| &it.rules).map(|it| it.0);
+            let mut readers =
+                rules.filter(|it| it.body.reads().any(|it| it.1.space == key.space()));
+            readers.all(|rule| shape.is_source(rule))
+        })
+    }
+
     /// Under shortest paths, a number that is no higher for a better value.
     pub fn rank(&self, value: Option<&Tuple>) -> u128 {
         self.shape.as_ref().zip(value).map_or(UNREACHABLE - 1, |(shape, it)| shape.distance(it))

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use inquest_roster::NodeId;
 use inquest_rules::{
-    Bounds, Changed, Model, Pin, Program, ROUTING, Recall, Selections, Slice, Tuple,
+    Bounds, Changed, Leeway, Model, Pin, Program, ROUTING, Recall, Selections, Slice, Tuple,
 };
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -183,7 +183,7 @@ fn what_it_recalls_alters_no_result_and_no_count_of_work() {
 }
 
 #[test]
-fn an_edit_whose_bound_is_above_a_value_does_not_alter_it() {
+fn no_edits_that_the_bounds_rule_out_alter_a_value_even_together() {
     let (program, roster) = (&Program::parse(ROUTING).unwrap(), roster(NODES));
     let tuple = |text: String| program.parse_tuple(&text, &roster).unwrap();
     let (route, asked) = (tuple("route(10.0.0.0/8, r-0, 0, [r-0])".into()), NodeId(0));
@@ -192,22 +192,49 @@ fn an_edit_whose_bound_is_above_a_value_does_not_alter_it() {
     for _ in 0..5_000 {
         edit(&mut model, program, &tuple, NODES, rng);
         settle(&mut model);
-        let ([node, peer, cost], mut both) =
-            ([(); 3].map(|()| rng.random_range(0..NODES)), [model.clone(), model.clone()]);
-        let link = tuple(format!("link(r-{peer}, {cost})"));
-        (if rng.random() { Model::give } else { Model::take })(&mut both[1], NodeId(node), &link);
-        settle(&mut both[1]);
-        let bounds = Bounds::over(&mut both, asked).unwrap();
-        let bound = bounds.at(NodeId(node), Some(model.slice().peer_of(&link).unwrap()));
-        let values = both.each_ref().map(|it| it.get(asked, route.key()));
-        let is_off_the_way = values.iter().any(|&it| bound > model.slice().rank(it));
-        assert!(!is_off_the_way || values[0] == values[1]);
-        counts[0] += usize::from(is_off_the_way);
-        counts[1] += usize::from(values[0] != values[1]);
-        let unaware = Bounds::over(&mut [model.clone()], asked).unwrap();
-        let is_far = unaware.between(NodeId(node), NodeId(peer)) > model.slice().rank(values[0]);
-        assert!(!is_far || values[0] == values[1]);
-        counts[2] += usize::from(is_far);
+        let sites = (0..4).map(|_| [(); 2].map(|()| NodeId(rng.random_range(0..NODES))));
+        let sites = Vec::from_iter(std::collections::BTreeSet::from_iter(sites));
+        let edits = Vec::from_iter(sites.into_iter().map(|ends @ [_, peer]| {
+            let link = tuple(format!("link(r-{}, {})", peer.0, rng.random_range(0..NODES)));
+            (ends, link, rng.random_range(0..4))
+        }));
+        let apply = |model: &mut Model, (ends, link, how): &([NodeId; 2], Tuple, u8)| match how {
+            0 => model.take(ends[0], link),
+            1 => model.set_session(ends[0], ends[1], true),
+            _ => model.give(ends[0], link),
+        };
+        let (mut leeway, mut probe) = (Leeway::default(), model.clone());
+        for it @ (ends @ [node, peer], ..) in &edits {
+            let belief = tuple(format!("advert(r-{}, 10.0.0.0/8, 0, [r-0])", peer.0));
+            let pinned = match model.pin_of(*node, &belief) {
+                Some(Pin::Always(it)) => Vec::from_iter(it),
+                _ => Vec::new(),
+            };
+            leeway.allow_link(&mut probe, *ends, &pinned);
+            apply(&mut probe, it);
+            leeway.allow_link(&mut probe, *ends, &pinned);
+        }
+        let mut steered = model.clone();
+        steered.settle_links(&mut { u64::MAX }).unwrap();
+        let Some(bounds) = Bounds::of(&mut steered, leeway, asked) else { continue };
+        bounds.steer(&mut steered);
+        steered.settle_as_far_as(Some(asked), &mut { u64::MAX }).unwrap();
+        let value = model.get(asked, route.key());
+        assert_eq!(steered.get(asked, route.key()), value);
+        let value_after = |is_made: &dyn Fn([NodeId; 2]) -> bool| {
+            let mut other = model.clone();
+            let made = edits.iter().filter(|it| is_made(it.0));
+            let count = made.map(|it| apply(&mut other, it)).count();
+            settle(&mut other);
+            (other.get(asked, route.key()).cloned(), count)
+        };
+        let rank = model.slice().rank(value);
+        let off_the_way = value_after(&|[node, peer]| bounds.at(node, Some(peer)) > rank);
+        let far = value_after(&|[node, peer]| !bounds.may_alter(&steered, node, Some(peer)));
+        assert_eq!([off_the_way.0.as_ref(), far.0.as_ref()], [value; 2]);
+        counts[0] += usize::from(off_the_way.1 > 1);
+        counts[1] += usize::from(value_after(&|_| true).0.as_ref() != value);
+        counts[2] += usize::from(far.1 > 1);
     }
-    assert!(counts[0] > 2_000 && counts[1] > 50 && counts[2] > 1_000, "{counts:?}");
+    assert!(counts[0] > 2_000 && counts[1] > 50 && counts[2] > 2_000, "{counts:?}");
 }

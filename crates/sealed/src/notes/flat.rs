@@ -128,10 +128,10 @@ impl Flat {
             picked.extend(entries.filter(|it| it.superseded > from).filter(is_asked));
             picked[known..].sort_by_key(|it| it.noted.position);
         }
-        let mut fleet =
-            FleetNotes { earlier: Vec::with_capacity(picked.len()), ..FleetNotes::default() };
-        picked.into_iter().for_each(|it| selection.add(it.noted.clone(), &mut fleet));
-        fleet
+        let mut lists = Default::default();
+        picked.into_iter().for_each(|it| selection.add(it.noted.clone(), &mut lists));
+        let [earlier, changes] = lists;
+        FleetNotes { earlier: earlier.into(), changes, ..FleetNotes::default() }
     }
 
     fn sum_up(&self, table: Table) -> Summary {

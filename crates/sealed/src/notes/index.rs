@@ -5,9 +5,10 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use inquest_roster::NodeId;
-use inquest_rules::{Program, Slice, TableId, Tuple, Value};
+use inquest_rules::{Program, Slice, Tuple, Value};
 use itertools::Itertools;
 
+use super::by_node::{Named, named_by};
 use super::pairs::Pairs;
 use super::unreturned::unreturned;
 use super::{Flat, FleetNotes, Note, Noted, NotesQuery};
@@ -15,20 +16,56 @@ use super::{Flat, FleetNotes, Note, Noted, NotesQuery};
 /// Each part is made when it is first needed, and lists places among the earlier notes and the changes.
 #[derive(Debug, Default)]
 pub(crate) struct Index {
-    /// By the node that an input names, if any.
-    by_named: OnceLock<Vec<(Option<NodeId>, u32)>>,
+    by_named: OnceLock<ByNamed>,
     changes_by_node: OnceLock<Vec<(NodeId, u32)>>,
-    eventful: OnceLock<Vec<usize>>,
-    tables: OnceLock<Vec<TableId>>,
     pairs: OnceLock<Pairs>,
     unreturned: OnceLock<Vec<NodeId>>,
     serial: OnceLock<u64>,
 }
 
+/// The inputs that name no node, and then those that name each node in turn.
+#[derive(Debug)]
+struct ByNamed {
+    /// Where each of those lists starts, and the last ends.
+    starts: Vec<u32>,
+    /// A part of the earlier notes, or one past those for the changes, and a place in it.
+    places: Vec<(u32, u32)>,
+}
+
+impl ByNamed {
+    fn of(parts: &[&[Named]]) -> Self {
+        let all =
+            || parts.iter().zip(0..).flat_map(|(it, part)| it.iter().map(move |it| (part, it)));
+        let mut starts = Vec::new();
+        for (_, &(named, _)) in all() {
+            starts.resize(starts.len().max(list_of(named) + 2), 0);
+            starts[list_of(named)] += 1;
+        }
+        let mut count = 0;
+        for start in &mut starts {
+            count += std::mem::replace(start, count);
+        }
+        let (mut places, mut next) = (vec![(0, 0); count as usize], starts.clone());
+        for (part, &(named, at)) in all() {
+            places[next[list_of(named)] as usize] = (part, at);
+            next[list_of(named)] += 1;
+        }
+        Self { starts, places }
+    }
+
+    fn naming(&self, node: Option<NodeId>) -> &[(u32, u32)] {
+        let ends = self.starts.get(list_of(node)..).and_then(<[_]>::first_chunk);
+        ends.map_or(&[], |&[start, end]| &self.places[start as usize..end as usize])
+    }
+}
+
+fn list_of(named: Option<NodeId>) -> usize {
+    named.map_or(0, |it| it.index() + 1)
+}
+
 impl FleetNotes {
     /// Call this after any change to its notes.
     pub fn sort(&mut self) {
-        self.earlier.sort_by_key(|it| it.node);
         self.changes.sort_by_key(|it| (it.time, it.node, it.position));
         self.index = Index::default();
     }
@@ -45,7 +82,7 @@ impl FleetNotes {
             self.changes.iter().map(|it| it.node).zip(0..).sorted_unstable().collect()
         });
         let changes = equal_to(changes, |it| it.0, node).iter();
-        let earlier = equal_to(&self.earlier, |it| it.node, node).iter();
+        let earlier = self.earlier.of(node).iter();
         earlier.chain(changes.map(|it| &self.changes[it.1 as usize]))
     }
 
@@ -56,24 +93,12 @@ impl FleetNotes {
         node: Option<NodeId>,
     ) -> impl Iterator<Item = &Noted> + use<'_> {
         let all = self.index.by_named.get_or_init(|| {
-            let mut all = Vec::with_capacity(self.earlier.len() + self.changes.len());
-            for (noted, at) in self.earlier.iter().chain(&self.changes).zip(0..) {
-                let known = all.len();
-                let named = noted.values().flat_map(|it| names.nodes_named(it));
-                all.extend(named.map(|it| (Some(it), at)));
-                if all.len() == known && matches!(noted.what, Note::Input { .. }) {
-                    all.push((None, at));
-                }
-            }
-            all.sort_unstable_by_key(|&(node, at)| {
-                node.map_or(0, |it| u64::from(it.0) + 1) << 32 | u64::from(at)
-            });
-            all.dedup();
-            all
+            let changes = named_by(&self.changes, names);
+            ByNamed::of(&self.earlier.named(names).chain([&*changes]).collect_vec())
         });
-        equal_to(all, |it| it.0, node).iter().map(|&(_, at)| {
-            let later = || &self.changes[at as usize - self.earlier.len()];
-            self.earlier.get(at as usize).unwrap_or_else(later)
+        all.naming(node).iter().map(|&(part, at)| {
+            let earlier = self.earlier.get(part as usize, at as usize);
+            earlier.unwrap_or_else(|| &self.changes[at as usize])
         })
     }
 
@@ -81,12 +106,6 @@ impl FleetNotes {
     pub fn givers(&self) -> impl Iterator<Item = NodeId> {
         let all = self.earlier.iter().chain(&self.changes);
         all.filter(|it| matches!(it.what, Note::Input { .. })).map(|it| it.node)
-    }
-
-    /// Those that its earlier notes have values of.
-    pub fn tables(&self) -> &[TableId] {
-        let all = || self.earlier.iter().flat_map(Noted::values).map(Tuple::table);
-        self.index.tables.get_or_init(|| all().dedup().unique().collect())
     }
 
     pub fn pairs(&self, names: &Program) -> &Pairs {
@@ -101,9 +120,9 @@ impl FleetNotes {
     ) -> impl Iterator<Item = &'a Noted> + use<'a> {
         let tables =
             names.tables().iter().map(|it| it.id).filter(|&it| slice.negates(it)).collect_vec();
-        let has_earlier = self.tables().iter().any(|it| tables.contains(it));
+        let has_earlier = self.earlier.has_table(|it| tables.contains(&it));
         let all =
-            self.changes.iter().rev().chain(if has_earlier { &self.earlier[..] } else { &[] });
+            self.changes.iter().rev().chain(self.earlier.iter().take_while(move |_| has_earlier));
         all.filter(move |it| {
             matches!(&it.what, Note::Input { tuple, present: true, .. } if tables.contains(&tuple.table()))
         })
@@ -122,10 +141,7 @@ impl FleetNotes {
 
     /// The earlier notes but those of inputs that have had no other value.
     pub fn eventful(&self) -> impl Iterator<Item = &Noted> {
-        let is_eventful =
-            |it: &Noted| !matches!(it.what, Note::Input { present: true, before: None, .. });
-        let find = || self.earlier.iter().positions(is_eventful).collect();
-        self.index.eventful.get_or_init(find).iter().map(|&at| &self.earlier[at])
+        self.earlier.eventful()
     }
 }
 

@@ -36,7 +36,7 @@ impl Pairs {
                 && fleet.unknown.iter().all(|it| !ends.contains(&it.0))
         });
         let noted = links.iter().filter(|(_, notes)| notes.iter().all(Option::is_some));
-        let nodes = fleet.earlier.last().map_or(0, |it| it.node.index() + 1);
+        let nodes = fleet.earlier.iter().next_back().map_or(0, |it| it.node.index() + 1);
         let liars = nodes.div_ceil(NODES_PER_LIAR).max(MIN_LIARS);
         let disputed = suspects(noted.map(|(&(_, ends), _)| ends).sorted().collect(), liars);
         Self { is_lopsided: !links.is_empty(), disputed }

@@ -8,7 +8,7 @@ use inquest_roster::Time;
 use inquest_rules::{Kind, Pattern, Program, TableId};
 use itertools::Itertools;
 
-use super::{FleetNotes, Note, Noted, NotesQuery};
+use super::{Note, Noted, NotesQuery};
 
 pub(super) struct Selection<'a> {
     query: &'a NotesQuery,
@@ -42,12 +42,12 @@ impl<'a> Selection<'a> {
         is_listed && time <= to
     }
 
-    pub fn add(&self, mut noted: Noted, fleet: &mut FleetNotes) {
+    pub fn add(&self, mut noted: Noted, [earlier, changes]: &mut [Vec<Noted>; 2]) {
         if let Note::Input { before, .. } = &mut noted.what {
             before.take_if(|_| noted.time <= self.query.since);
         }
         let is_earlier = noted.time <= self.query.from;
-        if is_earlier { &mut fleet.earlier } else { &mut fleet.changes }.push(noted);
+        if is_earlier { earlier } else { changes }.push(noted);
     }
 }
 

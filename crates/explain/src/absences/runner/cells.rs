@@ -170,6 +170,10 @@ impl<'g, 'w> Runner<'g, 'w> {
             let rows = state.held.iter().filter_map(|it| Some(it.entry.event()?.tuple.clone()));
             believed.push((node, keys, rows.collect()));
         }
+        // Other questions have this state too, and a pin that agrees with it then costs nothing.
+        if self.model.slice().has_shortest_paths() {
+            _ = self.settle();
+        }
         self.pin_as_logged(believed);
         if self.testing.is_none() {
             self.read_histories(&unknown);

@@ -207,7 +207,10 @@ impl<'w> Past<'w> {
         let last = settled(End::Last, work)?;
         let (mut first, mut allowed) = (last.clone(), (before - *work) / NEAR_SHARE);
         // With one settled state, it cannot matter where the start is worked out from.
-        if !last.slice().has_shortest_paths() {
+        if last.slice().has_shortest_paths() {
+            let models = Models { cluster: self.verifier.cluster() };
+            models.rewind(&mut first, &self.notes, work).map_err(|_| Unfit::TooLarge)?;
+        } else {
             *work -= allowed.min(*work);
             script.set_up(&mut first, End::First);
             if start == End::First || first.settle(&mut allowed).is_err() {

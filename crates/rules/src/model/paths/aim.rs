@@ -16,7 +16,8 @@ pub(in crate::model) struct Aim {
     pub(super) remaining: Vec<Distance>,
     /// How many in a row have passed much of the fleet, as they do if the rules turn down the shortest paths.
     pub(super) long_searches: usize,
-    seen: Chunked<Arc<Links>>,
+    /// None if they hold for all links that it will meet.
+    seen: Option<Chunked<Arc<Links>>>,
 }
 
 impl Aim {
@@ -25,17 +26,26 @@ impl Aim {
             node,
             long_searches: 0,
             remaining: vec![UNREACHABLE; links.len()],
-            seen: links.clone(),
+            seen: Some(links.clone()),
         };
         aim.remaining[node.index()] = 0;
-        lower(&mut aim.remaining, vec![node], |it| &links[it].incoming);
+        lower(&mut aim.remaining, vec![node], |it| &links[it].incoming, Link::length);
         aim
     }
 
+    pub(super) fn fixed(node: NodeId, remaining: Vec<Distance>) -> Self {
+        Self { node, remaining, long_searches: 0, seen: None }
+    }
+
+    pub(super) fn is_fixed(&self) -> bool {
+        self.seen.is_none()
+    }
+
     pub(super) fn allow_for(&mut self, links: &Chunked<Arc<Links>>) {
-        let changed = Vec::from_iter(links.replaced_since(&self.seen));
-        self.seen = links.clone();
-        lower(&mut self.remaining, changed, |it| &links[it].incoming);
+        let Some(seen) = &mut self.seen else { return };
+        let changed = Vec::from_iter(links.replaced_since(seen));
+        *seen = links.clone();
+        lower(&mut self.remaining, changed, |it| &links[it].incoming, Link::length);
     }
 }
 
@@ -44,6 +54,7 @@ pub(super) fn lower<'a>(
     distances: &mut [Distance],
     from: Vec<NodeId>,
     links: impl Fn(NodeId) -> &'a [Link],
+    length: impl Fn(Link) -> Distance,
 ) {
     let first = from.into_iter().map(|it| Reverse(Link::new(distances[it.index()], it)));
     let mut queue = BinaryHeap::from_iter(first);
@@ -51,8 +62,8 @@ pub(super) fn lower<'a>(
         if next.length() > distances[next.node().index()] {
             continue;
         }
-        for link in links(next.node()) {
-            let (distance, peer) = (next.length() + link.length(), link.node());
+        for &link in links(next.node()) {
+            let (distance, peer) = (next.length() + length(link), link.node());
             if distance < distances[peer.index()] {
                 distances[peer.index()] = distance;
                 queue.push(Reverse(Link::new(distance, peer)));

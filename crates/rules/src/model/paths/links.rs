@@ -27,19 +27,28 @@ pub(super) struct Links {
     fingerprint: u64,
 }
 
-/// A distance and a node, in that order. A link that is down or pinned is [`UNREACHABLE`].
+/// Added to the length of a link that is down or pinned, which puts that beyond [`UNREACHABLE`].
+const CLOSED: Distance = 2 * UNREACHABLE;
+
+/// A distance and a node, in that order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Link(u128);
 
 impl Link {
     #[inline]
     pub fn new(length: Distance, node: NodeId) -> Self {
-        Self(length.min(UNREACHABLE) << u16::BITS | u128::from(node.0))
+        Self(length.min(CLOSED + UNREACHABLE) << u16::BITS | u128::from(node.0))
     }
 
     #[inline]
     pub fn length(self) -> Distance {
         self.0 >> u16::BITS
+    }
+
+    /// As if the link were up, and not pinned.
+    #[inline]
+    pub fn open_length(self) -> Distance {
+        self.length() & !CLOSED
     }
 
     #[inline]
@@ -144,7 +153,7 @@ impl Model<'_> {
         self.paths.fingerprint ^= new ^ std::mem::replace(&mut links.fingerprint, new);
     }
 
-    fn may_send(&self, shape: &Shape, node: NodeId, peer: NodeId) -> bool {
+    pub(super) fn may_send(&self, shape: &Shape, node: NodeId, peer: NodeId) -> bool {
         let (state, send) = (&self.nodes[node], || shape.belief_key(node).mirrored(peer));
         state.version.is_some()
             && peer.index() < self.nodes.len()
@@ -185,16 +194,17 @@ impl Model<'_> {
         let state = &self.nodes[node];
         let is_pinned =
             !state.pins.is_empty() && state.pins.contains_key(&shape.belief_key(sender));
-        if state.version.is_none() || is_pinned || state.is_deaf_to.contains(&sender) {
+        if state.version.is_none() {
             return UNREACHABLE;
         }
-        (share + shape.cost_from(&At(&self.tables, node), sender, &mut self.scratch))
-            .min(UNREACHABLE)
+        let cost = shape.cost_from(&At(&self.tables, node), sender, &mut self.scratch);
+        let is_closed = is_pinned || state.is_deaf_to.contains(&sender);
+        (share + cost).min(UNREACHABLE) + if is_closed { CLOSED } else { 0 }
     }
 }
 
 impl Links {
-    fn share_of(&self, sender: NodeId) -> Distance {
+    pub fn share_of(&self, sender: NodeId) -> Distance {
         find(&self.shares, sender).map_or(0, |at| self.shares[at].length())
     }
 }

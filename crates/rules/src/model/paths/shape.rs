@@ -115,6 +115,11 @@ impl<'p> Shape<'p> {
         [self.table.id.0, self.message.id.0].contains(&(space / 2))
     }
 
+    /// Whether a rule gives a value with no message.
+    pub fn is_source(&self, rule: &Rule) -> bool {
+        self.sources.iter().any(|&it| std::ptr::eq(it, rule))
+    }
+
     /// Whether an atom is in a rule for one link, and has that link's peer in each column of nodes.
     pub fn is_about_the_peer(&self, rule: &Rule, atom: &Atom) -> bool {
         let hop = self.sends.iter().chain(&self.learns).find(|it| std::ptr::eq(it.rule, rule));
