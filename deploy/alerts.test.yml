@@ -126,3 +126,22 @@ tests:
           - { labels: '{alertname="InquestMissingCopies", severity="ticket", job="inquest"}', value: 1 }
           - { labels: '{alertname="InquestMissingAdoptedCopies", severity="ticket", job="inquest"}', value: 1 }
           - { labels: '{alertname="InquestUnreplayedBlocks", severity="ticket", job="inquest"}', value: 1 }
+
+  - name: the archive is down for one node, and has lost a block of another
+    interval: 1m
+    input_series:
+      - { series: 'inquest_recording{job="inquest", instance="a"}', values: 1x200 }
+      - { series: 'inquest_archive_up{job="inquest", instance="a"}', values: 1x10 0x190 }
+      - { series: 'inquest_archive_waiting_files{job="inquest", instance="a"}', values: 0x10 1x190 }
+      - { series: 'inquest_archive_damaged_files{job="inquest", instance="b"}', values: 0x100 1x100 }
+    promql_expr_test:
+      - expr: count by (alertname, severity, job) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="InquestArchiveDown", severity="ticket", job="inquest"}', value: 1 }
+      - expr: count by (alertname, severity, job) (ALERTS{alertstate="firing"})
+        eval_time: 180m
+        exp_samples:
+          - { labels: '{alertname="InquestArchiveDown", severity="ticket", job="inquest"}', value: 1 }
+          - { labels: '{alertname="InquestArchiveBehind", severity="ticket", job="inquest"}', value: 1 }
+          - { labels: '{alertname="InquestArchiveDamaged", severity="page", job="inquest"}', value: 1 }

@@ -70,6 +70,28 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} fills within three days.
 
+      - alert: InquestArchiveDown
+        expr: count by (job, cluster) (inquest_archive_up == 0)
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The archive fails for {{ $value }} nodes, whose logs say why. They keep their old blocks, and old questions may have gaps.
+
+      - alert: InquestArchiveBehind
+        # A file is due every 68 minutes. This fires too while a long history is first moved.
+        expr: count by (job, cluster) (min_over_time(inquest_archive_waiting_files[2h]) > 0)
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: Old files stay on {{ $value }} nodes. The archive is slow, or `inquest status` lists their logs under COPIES.
+
+      - alert: InquestArchiveDamaged
+        expr: count by (job, cluster) (inquest_archive_damaged_files > 0)
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: The archive has lost a block, which the logs of {{ $value }} nodes name. Restore its objects from the store's versions or backup.
+
       - alert: InquestStateLimit
         expr: inquest_state_percent > 60
         for: 5m

@@ -1,4 +1,4 @@
-//! The four things that are asked of an object store, and their real form.
+//! The few things that are asked of an object store, and their real form.
 
 mod s3;
 
@@ -31,6 +31,7 @@ pub type Version = Option<String>;
 pub trait Objects: Send + Sync {
     /// Stores an object durably, unless there is one of that name. After an error it may be stored or not.
     fn create(&self, name: &str, bytes: Bytes) -> io::Result<()>;
+    fn replace(&self, name: &str, bytes: Bytes) -> io::Result<()>;
     /// As much of `range` as the object has, and its version. [`ErrorKind::NotFound`] if there is none.
     fn read(
         &self,
@@ -128,6 +129,11 @@ impl Objects for Real {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
             _ => Ok(()),
         }
+    }
+
+    fn replace(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        let (path, patience) = (path(name)?, patience_for(bytes.len() as u64));
+        self.wait(patience, self.store.put(&path, bytes.into())).map(drop)
     }
 
     fn read(

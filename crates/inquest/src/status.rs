@@ -230,7 +230,7 @@ fn horizon(fleet: &Fleet) -> String {
     }
 }
 
-fn span(ms: u64) -> String {
+pub fn span(ms: u64) -> String {
     let units = [("days", 86_400_000), ("h", 3_600_000), ("min", 60_000)];
     let (name, unit_ms) =
         units.into_iter().find(|(_, unit_ms)| ms >= 2 * unit_ms).unwrap_or(("s", 1_000));

@@ -15,6 +15,7 @@ use inquest_seal::Sealing;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::archive::Archiving;
 use crate::notes::KeptNotes;
 use crate::shifts::ShiftLog;
 use crate::voters::Voters;
@@ -47,6 +48,7 @@ pub(crate) struct Board {
     /// How far each feed that has ever run here has got, by the machine's clock.
     pub leases: Mutex<BTreeMap<TableId, Time>>,
     pub started: Time,
+    pub archiving: Archiving,
 }
 
 impl Board {
@@ -78,6 +80,7 @@ impl Board {
             voters: Mutex::default(),
             leases: Mutex::default(),
             started: Time::now(),
+            archiving: Archiving::default(),
         }
     }
 

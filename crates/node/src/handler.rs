@@ -33,7 +33,7 @@ const REPLY_BYTES: usize = 4 << 20;
 const PART_EVERY: Duration = Duration::from_secs(3);
 const PART_BYTES: usize = 16 << 10;
 /// A witness is often asked beside an owner that is only a little late. It waits this long for the call
-/// to be cancelled, before it spends a second on rebuilding.
+/// to be cancelled, before it spends a second on rebuilding, or reads the archive.
 const REBUILD_AFTER: Duration = Duration::from_millis(50);
 const SEAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// For each stage of a write: starting up, logging, confirming.
@@ -206,7 +206,7 @@ impl RequestHandler {
         })
     }
 
-    fn wholeness(&self, owner: NodeId, head: &Head) -> Wholeness {
+    pub(crate) fn wholeness(&self, owner: NodeId, head: &Head) -> Wholeness {
         let Some(log) = self.shelf.pages(owner) else { return Wholeness::Partial };
         let seal = self.board.seal.borrow().clone();
         let accepted = seal.as_ref().and_then(|it| it.row(owner)).map_or(&[][..], |row| &row.lost);
@@ -219,7 +219,7 @@ impl RequestHandler {
         let Some(log) = self.shelf.pages(owner) else {
             return invalid("this node has no copy of that log".into());
         };
-        let rebuild_from = Instant::now() + REBUILD_AFTER;
+        let rebuild_from = Instant::now() + REBUILD_AFTER * u32::from(owner != self.board.me);
         let is_wanted = &|| {
             std::thread::sleep(rebuild_from.saturating_duration_since(Instant::now()));
             !responder.is_abandoned()

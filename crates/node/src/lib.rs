@@ -6,6 +6,7 @@
 //! | `owner`, `witness`, `notary` | one state machine each, and its disk writes |
 //! | `auditor` | replays, at the lowest priority |
 //! | `serving` | operators' requests; up to six while they are busy |
+//! | `archive`, `anchor` | put old blocks and the last seal there, if the roster names an archive |
 //! | `gossip` | evidence and roster versions |
 //! | `stream` | the application's socket, once something connects to it |
 //!
@@ -13,6 +14,7 @@
 //! only the handles that it uses; `start` shows who gets which.
 
 mod app;
+mod archive;
 mod board;
 mod bounded;
 mod clock;
@@ -40,6 +42,7 @@ mod voters;
 mod waking;
 
 pub use app::{App, Applied, Ticket};
+pub use archive::{OpenArchive, open_archive};
 pub use config::Config;
 pub use gauges::Footprint;
 pub use handler::RequestHandler;

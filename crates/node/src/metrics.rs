@@ -59,6 +59,7 @@ impl Monitored for Gauges {
         feeds(&self.board, page);
         cluster(self, page);
         machine(self, page);
+        self.board.archiving.measure(page);
     }
 }
 

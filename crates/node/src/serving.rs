@@ -151,19 +151,43 @@ impl<'a> WorkerPool<'a> {
             }
             _ => {}
         }
-        let Call { operator, responder, .. } = call;
-        match handler.answer(&operator, &request, &responder) {
-            Answer::Ready(response) => {
-                send(handler, responder, seam.reply(handler, &request, response))
+        let (local, need) = handler.noting_need();
+        let answer = local.answer(&call.operator, &request, &call.responder);
+        let Some(reaching) = handler.meeting(&need) else {
+            return deliver(handler, seam, call.responder, request, answer);
+        };
+        let Ok(permit) = handler.waiting.clone().try_acquire_owned() else {
+            return refuse(call, Refusal::Busy);
+        };
+        let seam = seam.clone();
+        reaching.aside(move |handler| {
+            if !call.responder.is_abandoned() {
+                let answer = handler.answer(&call.operator, &request, &call.responder);
+                deliver(handler, &seam, call.responder, request, answer);
             }
-            Answer::Later(response) => {
-                let (runtime, handler, seam) = (&handler.runtime, handler.clone(), seam.clone());
-                runtime.spawn(async move {
-                    if let Some(response) = responder.while_wanted(response).await {
-                        send(&handler, responder, seam.reply(&handler, &request, response));
-                    }
-                });
-            }
+            drop(permit);
+        });
+    }
+}
+
+fn deliver(
+    handler: &RequestHandler,
+    seam: &Arc<dyn Serving>,
+    responder: Responder,
+    request: Request,
+    answer: Answer,
+) {
+    match answer {
+        Answer::Ready(response) => {
+            send(handler, responder, seam.reply(handler, &request, response))
+        }
+        Answer::Later(response) => {
+            let (runtime, handler, seam) = (&handler.runtime, handler.clone(), seam.clone());
+            runtime.spawn(async move {
+                if let Some(response) = responder.while_wanted(response).await {
+                    send(&handler, responder, seam.reply(&handler, &request, response));
+                }
+            });
         }
     }
 }

@@ -21,6 +21,7 @@ use tokio::sync::Semaphore;
 
 pub use self::host::memory_bytes;
 use crate::app::Writes;
+use crate::archive::{self, OpenArchive, open_archive};
 use crate::board::Board;
 use crate::clock::Clock;
 use crate::faults::Faults;
@@ -49,11 +50,16 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 pub struct Hooks {
     pub conduct: Arc<dyn Conduct>,
     pub serving: Arc<dyn Serving>,
+    pub archive: OpenArchive,
 }
 
 impl Default for Hooks {
     fn default() -> Self {
-        Self { conduct: Arc::new(Honest), serving: Arc::new(Plainly) }
+        Self {
+            conduct: Arc::new(Honest),
+            serving: Arc::new(Plainly),
+            archive: Arc::new(open_archive),
+        }
     }
 }
 
@@ -141,6 +147,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
     }
     node.spawn_machines(&driving, machines)?;
     node.spawn("gossip", move || gossip::gossip(&gossiping))?;
+    archive::follow_roster(handler.clone(), hooks.archive, node.stopper.clone());
     node.spawn("serving", || serving::serve(handler, hooks.serving))?;
     tracing::info!("{} listens on {}", config.name, listener.local_addr()?);
     tokio::spawn(driving.mesh.clone().call_stranded(me));

@@ -5,6 +5,7 @@
 //! block are in a [`Journal`].
 
 mod block;
+mod catalog;
 mod cold;
 mod disk;
 mod fleet_notes;
@@ -16,11 +17,12 @@ mod segment;
 mod shelf;
 
 pub use block::{Label, MAX_BLOCK_BYTES, SignedBlock};
+pub use catalog::{Catalog, CatalogWriter, Frame, MAX_CATALOG_BYTES, Ranges};
 pub use disk::{Disk, DiskFile, RealDisk};
 pub use fleet_notes::FleetShelf;
 pub use folder::Folder;
 pub use journal::Journal;
-pub use log::LogStore;
+pub use log::{Archived, LogStore, Receipt, Slots};
 pub use memory::{DiskFault, MemoryDisk};
 pub use segment::SEGMENT_BLOCKS;
 pub use shelf::Shelf;

@@ -11,6 +11,7 @@
 //! | an earlier frame fails, when it is read | damage: reported, and a gap from then on |
 //! | the disk gives an error | nothing: the store does not open, and no block is dropped |
 
+mod archived;
 mod aside;
 mod branches;
 mod compact;
@@ -32,13 +33,14 @@ use inquest_log::Head;
 use inquest_roster::{Hash, NodeId, Signed};
 use parking_lot::{Mutex, RwLock};
 
+pub use self::archived::{Archived, Receipt, Slots};
 use crate::segment::Segment;
 use crate::shelf::{Caches, StoreId};
 use crate::{Folder, Label, SEGMENT_BLOCKS};
 
 /// Clones share one store. Any number of threads may read while one writes.
 #[derive(Clone)]
-pub struct LogStore(Arc<Shared>);
+pub struct LogStore(Arc<Shared>, Option<Arc<dyn Archived>>);
 
 struct Shared {
     id: StoreId,
@@ -57,7 +59,9 @@ struct State {
     segments: BTreeSet<u64>,
     tail: Option<Label>,
     whole_from: u64,
+    /// See [`LogStore::expired_before`].
     floor: u64,
+    archiving: archived::Archiving,
     damaged: BTreeSet<u64>,
     /// Those of them for which the disk gave an error.
     unreadable: BTreeSet<u64>,
@@ -105,6 +109,7 @@ impl LogStore {
             segments,
             claimed,
             is_renaming,
+            archiving: archived::Archiving::load(&names),
             aside: aside::load(&folder)?,
             loose: loose::load(&folder, &names)?,
             branches: branches::load(id.0, &folder, &names, &caches)?,
@@ -112,7 +117,8 @@ impl LogStore {
         };
         let (writing, opening, state) = (Mutex::new(()), RwLock::new(()), Mutex::new(state));
         let length = length::Length::open(&folder)?;
-        let store = Self(Arc::new(Shared { id, folder, caches, writing, opening, length, state }));
+        let shared = Shared { id, folder, caches, writing, opening, length, state };
+        let store = Self(Arc::new(shared), None);
         store.find_tail()?;
         Ok(store)
     }
@@ -135,9 +141,9 @@ impl LogStore {
         self.0.state.lock().whole_from
     }
 
-    /// Blocks before this one have expired, or may.
+    /// Blocks before this one need not be kept: they have expired or may, or are [archived](archived).
     pub fn floor(&self) -> u64 {
-        self.0.state.lock().floor
+        self.0.state.lock().kept_from()
     }
 
     /// The last block that is known to be damaged and is not yet repaired.

@@ -208,7 +208,7 @@ impl Segment {
     }
 
     fn bounds(&self, frame: u64, part: u64) -> Found<(u64, u64)> {
-        self.pair(frame, FRAME_HEADER_BYTES + 4 * part)
+        self.pair(frame, bounds_at(part))
     }
 
     /// Two `u32`s within a frame.
@@ -234,7 +234,12 @@ fn slot_offset(number: u64) -> u64 {
     number % SEGMENT_BLOCKS * SLOT_BYTES
 }
 
-fn encode_frame(block: &SignedBlock, out: &mut Vec<u8>) -> io::Result<()> {
+/// Where a frame says where a part starts and ends.
+pub(crate) fn bounds_at(part: u64) -> u64 {
+    FRAME_HEADER_BYTES + 4 * part
+}
+
+pub(crate) fn encode_frame(block: &SignedBlock, out: &mut Vec<u8>) -> io::Result<()> {
     let label = with_checksum(&inquest_roster::encode(&block.label));
     let parts =
         || std::iter::once(&label[..]).chain(block.pages.iter().map(|page| &page.bytes[..]));

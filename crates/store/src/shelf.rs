@@ -14,7 +14,7 @@ use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
 
 use crate::cold::Workshop;
 use crate::segment::Segment;
-use crate::{DiskFile, Folder, LogStore};
+use crate::{Archived, DiskFile, Folder, LogStore};
 
 const INHERITED_FILE: &str = "inherited";
 const MAX_OPEN_SEGMENTS: usize = 64;
@@ -27,13 +27,15 @@ pub struct Shelf {
     folder: Folder,
     caches: Arc<Caches>,
     logs: Arc<RwLock<BTreeMap<NodeId, LogStore>>>,
+    archive: Option<Arc<dyn Archived>>,
 }
 
 impl Shelf {
     /// Opens every log in the node's data folder.
     pub fn open(data: &Folder) -> io::Result<Self> {
         let folder = data.subfolder("logs")?;
-        let shelf = Self { folder, caches: Arc::new(Caches::new()), logs: Arc::default() };
+        let shelf =
+            Self { folder, caches: Arc::new(Caches::new()), logs: Arc::default(), archive: None };
         for owner in shelf.folder.list()?.iter().filter_map(|name| name.parse().ok()) {
             shelf.log(NodeId(owner))?;
         }
@@ -77,12 +79,17 @@ impl Shelf {
 
     /// The store for `owner`'s log, if there is one. It implements [`inquest_log::Pages`].
     pub fn pages(&self, owner: NodeId) -> Option<LogStore> {
-        self.logs.read().get(&owner).cloned()
+        self.logs.read().get(&owner).map(|log| log.reaching(self.archive.clone()))
     }
 
     /// In order of owner.
     pub fn logs(&self) -> Vec<LogStore> {
-        self.logs.read().values().cloned().collect()
+        self.logs.read().values().map(|log| log.reaching(self.archive.clone())).collect()
+    }
+
+    /// The same shelf, whose stores are [reaching](LogStore::reaching).
+    pub fn reaching(&self, archive: Arc<dyn Archived>) -> Self {
+        Self { archive: Some(archive), ..self.clone() }
     }
 
     /// Cold blocks are made and read with its rules.

@@ -1,5 +1,6 @@
 //! Running a cluster for real: keys, the roster, and the node itself.
 
+pub mod archive;
 mod edit;
 mod found;
 mod inherited;
@@ -68,6 +69,10 @@ pub enum RosterCommand {
     Show,
     #[command(flatten)]
     Edit(edit::Edit),
+    /// Keep old history in an object store, and no longer on the nodes
+    Archive(archive::Naming),
+    /// Print the policy that a node's key for the archive's bucket needs
+    ArchivePolicy { name: String },
     /// Give this folder's roster to the running cluster
     Push,
     /// Fetch newer versions from the running cluster
@@ -164,6 +169,8 @@ async fn roster(command: RosterCommand, dir: &Dir) -> Result<Outcome> {
         RosterCommand::Init(init) => init.run(dir),
         RosterCommand::Show => Ok(show(&dir.rosters()?)),
         RosterCommand::Edit(edit) => edit.run(dir).await,
+        RosterCommand::Archive(naming) => naming.run(dir).await,
+        RosterCommand::ArchivePolicy { name } => archive::policy(&dir.rosters()?, &name),
         RosterCommand::Upgrade => upgrade(dir, Presence::Quorum).await,
         RosterCommand::Push => {
             let survey = Survey::take(dir).await?;
@@ -197,6 +204,11 @@ fn show(rosters: &Rosters) -> Outcome {
         ),
         format!("a seal takes {} of {} notaries", duties.quorum(), duties.notaries().len()),
     ];
+    lines.extend(
+        rosters.archive().map(|it| {
+            format!("after {}, history is in {}", crate::status::span(it.hot_ms), it.url)
+        }),
+    );
     let mut nodes = json!(roster.nodes);
     for (node, member) in roster.members() {
         let part = match member.standing {
@@ -223,6 +235,7 @@ fn show(rosters: &Rosters) -> Outcome {
         "version": roster.version,
         "format": format,
         "quorum": duties.quorum(),
+        "archive": rosters.archive(),
         "nodes": nodes,
         "operators": roster.operators,
     });

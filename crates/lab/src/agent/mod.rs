@@ -1,6 +1,7 @@
 //! The process of one lab node: a real node, with the lab's application inside it.
 
 mod application;
+mod distant;
 mod standing;
 mod usage;
 
@@ -56,8 +57,9 @@ pub fn run(dir: &Dir, name: &str) -> Result<()> {
         lab,
         me,
     });
-    let node =
-        inquest_node::start(config, Hooks { serving: agent.clone(), conduct: Arc::new(liar) })?;
+    let archive = distant::opener(agent.lab.plan.archive_delay_ms);
+    let hooks = Hooks { serving: agent.clone(), conduct: Arc::new(liar), archive };
+    let node = inquest_node::start(config, hooks)?;
     let app = agent.app.get_or_init(|| node.app());
     node.runtime().spawn(agent.clone().work(app.clone()));
     node.runtime().spawn(agent.clone().keep_pace(app.clone()));

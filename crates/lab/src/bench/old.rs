@@ -1,5 +1,7 @@
 //! `old`: the same questions about 29 days ago and about the last minute, from a cold disk.
 
+mod archived;
+
 use std::path::Path;
 use std::time::Duration;
 
@@ -21,18 +23,29 @@ const OLD_DAY: u64 = DAYS - 29;
 const THINNED_RATE: u32 = 100;
 /// Long enough for the load to have originated all its prefixes.
 const FILL_MS: u64 = 15_000;
+/// With an archive, the days have to fill a file of each log, and the old one has this long of the full load.
+const ARCHIVED_DAILY_S: u64 = 110;
+const LOADED_MS: u64 = 45_000;
 
 impl Bench {
     pub(super) async fn old(&mut self) -> Result<()> {
+        let (is_archived, mut full_rate) = (self.options.archive.is_some(), THINNED_RATE);
+        if is_archived {
+            (self.options.daily_s, full_rate) =
+                (self.options.daily_s.max(ARCHIVED_DAILY_S), self.options.own_rate());
+        }
         let (began, daily_ms) =
             (Time::now().minus_ms(DAYS * DAY_MS + 3_600_000), self.options.daily_s * 1_000);
-        let mut past = Past::begin(&self.lab, began, THINNED_RATE)?;
+        let mut past = Past::begin(&self.lab, began, full_rate)?;
         past.run(FILL_MS);
         eprintln!("writing {DAYS} days, with {} s of recording in each", self.options.daily_s);
         let mut old = Vec::new();
         for day in 1..=DAYS {
+            past.set_rate(THINNED_RATE);
             past.run(daily_ms);
             if day == OLD_DAY + 1 {
+                past.set_rate(full_rate);
+                past.run(if is_archived { LOADED_MS } else { 0 });
                 *self.past.get_mut() = Some(past);
                 old = self.plant_everyday().await?;
                 past = self.past.get_mut().take().expect("planting leaves the past in place");
@@ -44,6 +57,9 @@ impl Bench {
         past.end()?;
 
         self.lab.bring_up().await?;
+        if is_archived {
+            self.await_archive().await?;
+        }
         self.start_load().await?;
         let recent = self.plant_everyday().await?;
         self.steady_load().await?;
@@ -55,6 +71,9 @@ impl Bench {
         self.figures
             .put("fleet_events", usage.iter().flatten().map(|node| node.events).sum::<u64>());
         self.restart_cold().await?;
+        if is_archived {
+            self.wipe_one().await?;
+        }
         let rebuilt = self.ask_without_a_hub(&cases).await?;
         rebuilt.put_answers("owner_gone_", &mut self.figures);
         old.count_breaches(&rebuilt);

@@ -145,6 +145,14 @@ pub struct Options {
     /// old: how long the fleet records on each day of its past
     #[arg(long, value_name = "SECONDS", default_value_t = 10, value_parser = value_parser!(u64).range(5..=80_000))]
     pub daily_s: u64,
+    /// old: move the past to s3://BUCKET/PREFIX or file://FOLDER. The day that is asked about has the full load
+    // Measures answers from an archive (journal/decisions/an-archive-of-whole-blocks.md). Off because the
+    // past then takes minutes to write. Turn it on after a change to which pages a question reads.
+    #[arg(long, value_name = "URL")]
+    pub archive: Option<String>,
+    /// old: added to each request to the archive
+    #[arg(long, value_name = "MS", default_value_t = 30, requires = "archive")]
+    pub archive_delay_ms: u64,
     /// recover: delete the node's data before it restarts
     // Adds the time to fetch the log from witnesses. Off because most restarts keep their disk.
     // Turn it on to learn what replacing a disk takes. journal/decisions/copies-are-pulled-newest-first.md
@@ -206,6 +214,12 @@ impl Options {
             ..Blueprint::standard(topology, seed)
         };
         blueprint.plan.prefixes = self.prefixes;
+        if let Some(url) = self.archive.clone() {
+            blueprint.archive = Some(inquest_roster::Archive { url, hot_ms: 6 * 3_600_000 });
+            blueprint.plan.archive_delay_ms = self.archive_delay_ms;
+            blueprint.plan.prefixes =
+                Some(crate::load::prefix_count(&blueprint.plan, self.own_rate()));
+        }
         Ok(blueprint)
     }
 

@@ -5,9 +5,10 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
+use inquest_archive::Place;
 use inquest_net::{Dir, PRIVATE, replace_file, write_key, write_rosters};
 use inquest_roster::{
-    Hash, Member, NodeId, Operator, Roster, Rosters, SecretKey, Standing, Timing,
+    Archive, Hash, Member, NodeId, Operator, Roster, Rosters, SecretKey, Standing, Timing,
 };
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
@@ -44,6 +45,9 @@ pub struct Plan {
     /// The nodes that lie from the start.
     pub liars: BTreeMap<usize, Kind>,
     pub site: Site,
+    /// Added to each request to the archive, with the time that its bytes would take.
+    #[serde(default)]
+    pub archive_delay_ms: u64,
 }
 
 /// Which of the nodes run from this folder.
@@ -61,6 +65,7 @@ pub struct Blueprint {
     pub plan: Plan,
     pub program: String,
     pub timing: Timing,
+    pub archive: Option<Archive>,
     /// `None` for `machines` loopback addresses on this one.
     pub hosts: Option<Hosts>,
     pub machines: u8,
@@ -126,9 +131,18 @@ impl Blueprint {
     pub fn standard(topology: Topology, seed: u64) -> Self {
         let liars = BTreeMap::new();
         Self {
-            plan: Plan { seed, topology, rate: 0, prefixes: None, liars, site: Site::All },
+            plan: Plan {
+                seed,
+                topology,
+                rate: 0,
+                prefixes: None,
+                liars,
+                site: Site::All,
+                archive_delay_ms: 0,
+            },
             program: inquest_rules::STANDARD.into(),
             timing: Timing::default(),
+            archive: None,
             hosts: None,
             machines: 1,
             secret: None,
@@ -169,7 +183,14 @@ impl Blueprint {
             program: self.program.clone(),
             timing: self.timing,
         };
-        let rosters = Rosters::found(&root, roster)?;
+        let mut rosters = Rosters::found(&root, roster)?;
+        if let Some(archive) = &self.archive {
+            if let Ok(Place::Folder(folder)) = archive.url.parse() {
+                fs::create_dir_all(&folder)
+                    .with_context(|| format!("cannot make {}", folder.display()))?;
+            }
+            rosters = rosters.archiving(&root, archive.clone())?;
+        }
 
         let mut plan = self.plan.clone();
         plan.liars.extend(self.plan.draw_liars(&rosters, self.liar_percent, self.placement));

@@ -188,7 +188,15 @@ mod tests {
     #[test]
     fn churn_is_skewed_and_settles_with_everything_back() {
         let (topology, liars) = (Topology::scale_free(8, 5), Default::default());
-        let plan = Plan { seed: 5, topology, rate: 0, prefixes: None, liars, site: Site::All };
+        let plan = Plan {
+            seed: 5,
+            topology,
+            rate: 0,
+            prefixes: None,
+            liars,
+            site: Site::All,
+            archive_delay_ms: 0,
+        };
         let (mut live, mut withdrawn, mut links) = (HashSet::new(), Vec::new(), [0, 0]);
         for node in 0..8 {
             let mut routes = Routes::new(&plan, node, 1_000);

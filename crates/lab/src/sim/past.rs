@@ -76,6 +76,11 @@ impl Past {
         held.filter_map(|tuple| as_route(&self.lab.program, tuple)).collect()
     }
 
+    /// The plan must fix the number of prefixes.
+    pub fn set_rate(&mut self, rate: u32) {
+        self.loads.iter_mut().for_each(|load| _ = load.retune(&self.lab.plan, rate));
+    }
+
     /// Runs the load for `ms`.
     pub fn run(&mut self, ms: u64) {
         for _ in 0..ms.div_ceil(STEP_MS) {

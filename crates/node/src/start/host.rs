@@ -100,7 +100,7 @@ pub fn memory_bytes() -> Option<usize> {
 
 /// Gives this thread a tenth of another's share of a busy core. With much less, it would prove lies
 /// late, and a killed node would keep its port and its folder until this thread had a turn.
-pub(super) fn give_way() {
+pub(crate) fn give_way() {
     // Elsewhere this would apply to the whole process.
     #[cfg(target_os = "linux")]
     let _best_effort = rustix::process::nice(10);

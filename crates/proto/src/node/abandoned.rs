@@ -83,7 +83,7 @@ impl Abandoned {
         }
         match self.is_in_log(head, sealed) {
             Some(true) => return false,
-            None => return head.blocks > self.store.floor(),
+            None => return head.blocks > self.store.expired_before(),
             Some(false) => {}
         }
         let branch = std::iter::successors(Some(*head), |head| {

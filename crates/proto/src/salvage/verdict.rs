@@ -44,7 +44,7 @@ impl Since {
         if log.loss_before(log.head().closed)? > Some(fork.shared.closed) {
             return Ok(None);
         }
-        let kept = store.label(store.floor()).map_or(0, |first| first.previous.end);
+        let kept = store.label(store.expired_before()).map_or(0, |first| first.previous.end);
         let stretches = between_losses(log, fork.shared.end.max(kept))?;
         let (mut unchanged, mut reader) = (BTreeMap::new(), UnchangedReader::default());
         for stretch in stretches.iter().rev() {

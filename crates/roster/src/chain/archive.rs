@@ -32,6 +32,11 @@ impl Rosters {
         )
     }
 
+    /// A block that is younger than this has never been due for an archive.
+    pub fn least_hot_ms(&self) -> Option<u64> {
+        self.versions.iter().filter_map(|it| Some(it.notes.archive.as_ref()?.hot_ms)).min()
+    }
+
     /// The one that was named last.
     pub fn archive(&self) -> Option<&Archive> {
         self.versions[self.last().archived as usize].notes.archive.as_ref()

@@ -32,7 +32,7 @@ impl LogStore {
     /// The unexpired holes that are given up, the newest first.
     pub fn given_up(&self) -> Vec<Range<u64>> {
         let state = self.0.state.lock();
-        state.given_up.iter().filter(|hole| hole.end > state.floor).cloned().collect()
+        state.given_up.iter().filter(|hole| hole.end > state.kept_from()).cloned().collect()
     }
 
     /// Whether every block before the tail is stored, has expired or is given up.
@@ -111,13 +111,13 @@ impl LogStore {
 
 impl State {
     pub(super) fn is_complete(&self) -> bool {
-        self.whole_from <= self.floor
+        self.whole_from <= self.kept_from()
             || self.given_up.first().is_some_and(|hole| hole.end == self.whole_from)
     }
 
     /// The block `number` is to be fetched after all.
     pub(super) fn set_back(&mut self, number: u64) {
-        if number >= self.floor {
+        if number >= self.kept_from() {
             self.setbacks += 1;
             if self.is_among_given_up(number) {
                 self.given_up.clear();

@@ -97,10 +97,13 @@ impl LogStore {
             0 => Some(top.clone()).filter(is_it),
             piece => top.piece(piece).map(Arc::new).filter(is_it).inspect(&keep),
         };
+        let check = |packed: Packed| {
+            let top = Arc::new(Page::unpack(&packed).ok()?);
+            within(&top).inspect(|_| keep(&top))
+        };
         let from_disk = || {
-            let rivals = self.rivals(stored, is_wanted);
-            let mut tops = rivals.filter_map(|packed| Page::unpack(&packed).ok().map(Arc::new));
-            tops.find_map(|top| within(&top).inspect(|_| keep(&top)))
+            let local = self.rivals(stored, is_wanted).find_map(check);
+            local.or_else(|| self.archived_page(stored, is_wanted, check))
         };
         let page = kept(id).filter(is_it).or_else(|| within(&kept(stored)?)).or_else(from_disk);
         page.ok_or_else(|| match self.inspect(id.block) {
@@ -141,7 +144,8 @@ impl LogStore {
 
     /// A whole block, checked against its checksum. A cold one is rebuilt, which can take seconds.
     pub fn block(&self, number: u64) -> Option<SignedBlock> {
-        self.whole(self.stored(number)?, &|| true)
+        let local = self.stored(number).and_then(|stored| self.whole(stored, &|| true));
+        local.or_else(|| self.archived_block(number))
     }
 
     /// Like [`LogStore::block`], for a caller that gives something up if there is none, and cannot

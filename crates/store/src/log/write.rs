@@ -19,6 +19,9 @@ impl LogStore {
             self.truncate(first)?;
         }
         let number = block.number();
+        if number < self.archived_until() {
+            self.remove_stubs(u64::MAX)?;
+        }
         self.write(number, |segment| segment.write_last(block))?;
         self.0.length.set(&self.0.folder, self.0.length.blocks().max(number + 1));
         let mut state = self.0.state.lock();
@@ -111,7 +114,7 @@ impl LogStore {
         self.retain_aside(|aside| aside >= number)?;
         self.retain_loose(|loose| loose >= number)?;
         let _writing = self.0.writing.lock();
-        if number < self.floor() {
+        if number < self.expired_before() {
             self.0.state.lock().floor = number;
             if self.holes() != self.given_up() {
                 self.0.state.lock().set_back(number);
@@ -132,6 +135,7 @@ impl LogStore {
         if first_kept == u64::MAX {
             self.0.length.remove(&self.0.folder)?;
         }
+        self.remove_stubs(first_kept / SEGMENT_BLOCKS)?;
         old.range(..first_kept / SEGMENT_BLOCKS).try_for_each(|&index| self.remove_segment(index))
     }
 
@@ -224,7 +228,7 @@ impl LogStore {
         change(&segment).map_err(|error| self.0.folder.failed("write", &segment_name(index))(error))
     }
 
-    fn remove_segment(&self, index: u64) -> io::Result<()> {
+    pub(super) fn remove_segment(&self, index: u64) -> io::Result<()> {
         self.0.state.lock().compacted.remove(&index);
         self.0.folder.remove(&segment_name(index))?;
         self.0.state.lock().segments.remove(&index);

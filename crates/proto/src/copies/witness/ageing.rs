@@ -15,13 +15,13 @@ const SLACK: u64 = 2;
 /// The latest time since which `store` shows its owner to have run for `age_ms`, if it has one.
 pub(crate) fn aged_until(store: &LogStore, age_ms: u64, block_ms: u64) -> Option<Time> {
     let stride = (age_ms / block_ms.max(1) / STRIDES).max(1);
-    let (first, mut later, mut ran_ms) = (store.first()?, store.head()?.body, 0);
-    while ran_ms < age_ms && later.blocks > first + 1 {
-        let number = (later.blocks - 1).saturating_sub(stride).max(first);
-        let earlier = store.label(number)?.head.body;
-        let most_ms = (later.blocks - 1 - number).saturating_mul(block_ms).saturating_mul(SLACK);
-        ran_ms += later.closed.ms_since(earlier.closed).min(most_ms);
-        later = earlier;
+    let (first, tail, mut ran_ms) = (store.first_dated()?, store.tail()?, 0);
+    let (mut number, mut closed) = (tail.number(), tail.head.body.closed);
+    while ran_ms < age_ms && number > first {
+        let earlier = store.dated(number.saturating_sub(stride).max(first))?;
+        let most_ms = (number - earlier.0).saturating_mul(block_ms).saturating_mul(SLACK);
+        ran_ms += closed.ms_since(earlier.1).min(most_ms);
+        (number, closed) = earlier;
     }
-    (ran_ms >= age_ms).then_some(later.closed)
+    (ran_ms >= age_ms).then_some(closed)
 }

@@ -92,16 +92,16 @@ impl Span {
         self.from == u64::MAX
     }
 
-    /// Blocks that have expired here are of no use anywhere.
+    /// Blocks that have expired here are of no use anywhere. The asker checks archived ones for itself.
     pub(super) fn is_in(&self, store: &LogStore) -> bool {
-        let from = self.from.max(store.floor());
+        let from = self.from.max(store.expired_before());
         let is_apart = |hole: &Range<u64>| hole.end <= from || self.head.blocks <= hole.start;
         let reaches_back = || {
             store.whole_from() <= from
                 || store.is_complete() && store.given_up().iter().all(is_apart)
         };
-        self.head.blocks <= store.floor()
-            || store.has(&self.head) && reaches_back()
+        self.head.blocks <= store.expired_before()
+            || from >= store.floor() && store.has(&self.head) && reaches_back()
             || store.branches().any(|branch| branch.floor() <= self.from && self.is_in(&branch))
     }
 }
@@ -139,6 +139,7 @@ pub(super) fn expire(store: &LogStore, released: bool, seal: &Certified, context
     let aged = |log| aged_until(log, age_ms, timing.block_ms);
     let Some(aged) = context.own.as_ref().and_then(aged).max(aged(store)) else { return };
     let cutoff = seal.time().minus_ms(age_ms).min(aged);
+    store.note_expiry(cutoff.min(sealed), age_ms);
     let is_old = |it: &LogStore| {
         let mut owed = left_branches(store.owner(), context.cluster.rosters(), seal.time());
         it.head().is_some_and(|tail| tail.body.closed < cutoff && owed.all(|it| it.0 != tail.body))

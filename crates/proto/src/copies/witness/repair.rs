@@ -358,7 +358,11 @@ impl Repair {
             let denials = self.denials.iter().filter(|it| it.asked.gap == head);
             let valid = denials.filter(|it| it.is_full || !must_be_full);
             let deniers: Vec<_> = valid.map(|it| it.asked.source).collect();
-            if top.is_some() && sources.are_exhausted(&deniers, head.blocks, store, context) {
+            let are_exhausted = sources.are_exhausted(&deniers, head.blocks, store, context);
+            // The archive is searched even if a source is silent, since that one keeps its copy.
+            let is_unarchived =
+                (are_exhausted || !deniers.is_empty()) && store.is_lacking_in_archive(head.blocks);
+            if top.is_some() && are_exhausted && is_unarchived {
                 if let Some((asked, label)) = self.best_unproven(store, stored, &head) {
                     return self.follow_up(context.now, asked, label.head.body);
                 }

@@ -1,0 +1,183 @@
+//! Reads a copy back from the store. This alone lets a keeper delete a file.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use inquest_log::{Head, Page, PageRef, PageSet, Pages, Read};
+use inquest_store::{
+    Catalog, Label, MAX_CATALOG_BYTES, Receipt, SEGMENT_BLOCKS, SignedBlock, Slots,
+};
+
+use super::{Job, paced};
+use crate::copy::{FileCopy, is_proven, is_under, part_of};
+
+const WHOLE_WINDOW_BYTES: u64 = 4 << 20;
+const SPOT_WINDOW_BYTES: u64 = 256 << 10;
+
+pub(super) struct Passed {
+    pub receipt: Receipt,
+    pub catalog: Bytes,
+    /// Whether the copy can stand in for every block of the keeper's own file.
+    pub has_all: bool,
+}
+
+/// A copy that is being read, past every cache.
+struct Reading<'a> {
+    job: &'a Job<'a>,
+    copy: &'a FileCopy,
+    catalog: Bytes,
+    /// The catalog's own.
+    forks: PageSet,
+    width: u64,
+    fetched: RefCell<Fetched>,
+}
+
+#[derive(Default)]
+struct Fetched {
+    /// The piece and offset of the last window, and its bytes.
+    window: Option<(u64, u64, Bytes)>,
+    /// Of each piece, as it was first read. An uploader that overwrites it then changes nothing.
+    versions: BTreeMap<u64, String>,
+    error: Option<io::Error>,
+}
+
+impl Job<'_> {
+    /// The label of a sound block on the disk, if the sealed `anchor` proves it.
+    pub(super) fn provable(&self, number: u64, anchor: &Head) -> Option<Label> {
+        let is_sound = || self.store.check(number).is_some() && !self.store.is_stranded(number);
+        self.store
+            .label(number)
+            .filter(|it| is_under(&it.head.body, anchor, &self.reaching) && is_sound())
+    }
+
+    /// A copy passes if each block that it lists is whole and under the sealed `anchor`, and it lists each of
+    /// the `own` blocks that can be proven. After an error it may pass yet.
+    pub(super) fn check(
+        &self,
+        copy: &FileCopy,
+        anchor: &Head,
+        own: &Slots,
+    ) -> io::Result<Option<Passed>> {
+        let Some(reading) = Reading::open(self, copy, WHOLE_WINDOW_BYTES)? else { return Ok(None) };
+        let (mut own, mut last, mut has_all) = (own.blocks().peekable(), None, true);
+        let pages = self.reaching.in_passing();
+        for number in blocks_of(copy) {
+            let is_own = own.next_if_eq(&number).is_some();
+            if !reading.lists(number) {
+                if is_own && self.provable(number, anchor).is_some() {
+                    return Ok(None);
+                }
+                has_all &= !is_own;
+                continue;
+            }
+            let Some(block) = reading.proven(number, anchor, &pages)? else { return Ok(None) };
+            // A damaged label leaves only the place to go by.
+            match is_own.then(|| self.store.label(number)).flatten() {
+                Some(label) if label == block.label => {}
+                Some(label) if label.head.body.root == block.head().root => return Ok(None),
+                Some(_) => has_all = false,
+                None => has_all &= !is_own,
+            }
+            last = Some(*block.head());
+        }
+        Ok(last.map(|last| reading.passed(last, has_all)))
+    }
+
+    /// For a keeper that has nothing to delete: a copy passes if its last block does, and the `wanted` one.
+    pub(super) fn spot_check(
+        &self,
+        copy: &FileCopy,
+        anchor: &Head,
+        wanted: Option<u64>,
+    ) -> io::Result<Option<Passed>> {
+        let Some(reading) = Reading::open(self, copy, SPOT_WINDOW_BYTES)? else { return Ok(None) };
+        let Some(last) = blocks_of(copy).rfind(|&it| reading.lists(it)) else { return Ok(None) };
+        let pages = self.reaching.in_passing();
+        if let Some(wanted) = wanted.filter(|&it| it != last)
+            && reading.proven(wanted, anchor, &pages)?.is_none()
+        {
+            return Ok(None);
+        }
+        Ok(reading.proven(last, anchor, &pages)?.map(|block| reading.passed(*block.head(), false)))
+    }
+}
+
+impl<'a> Reading<'a> {
+    fn open(job: &'a Job, copy: &'a FileCopy, width: u64) -> io::Result<Option<Self>> {
+        let catalog = match job.archive.read(&copy.catalog(), &None, 0..MAX_CATALOG_BYTES) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            found => found?.0,
+        };
+        let forks_of = |number| Catalog(&|range| part_of(&catalog, range)).forks(number);
+        // Entries may overlap, and a file has about one fork for each block.
+        let forks = blocks_of(copy)
+            .filter_map(forks_of)
+            .flatten()
+            .take(2 * SEGMENT_BLOCKS as usize)
+            .collect();
+        Ok(Some(Self { job, copy, catalog, forks, width, fetched: RefCell::default() }))
+    }
+
+    fn lists(&self, number: u64) -> bool {
+        Catalog(&|range| part_of(&self.catalog, range)).frame(number).is_some()
+    }
+
+    /// None if the block is missing or wrong, or the catalog has other forks for it.
+    fn proven(
+        &self,
+        number: u64,
+        anchor: &Head,
+        pages: &dyn Pages,
+    ) -> io::Result<Option<SignedBlock>> {
+        let catalog = Catalog(&|range| part_of(&self.catalog, range));
+        let frames =
+            |range| self.copy.frames(range, self.width, |piece, range| self.window(piece, range));
+        let block = catalog.frame(number).and_then(|frame| frame.block(&frames));
+        if let Some(error) = self.fetched.borrow_mut().error.take() {
+            return Err(error);
+        }
+        Ok(block.filter(|block| {
+            catalog.forks(number).is_some_and(|forks| forks == block.forks())
+                && is_proven(block, anchor, &Either(&self.forks, pages))
+        }))
+    }
+
+    fn window(&self, piece: u64, range: Range<u64>) -> Option<Bytes> {
+        let Fetched { window, versions, error } = &mut *self.fetched.borrow_mut();
+        if window.as_ref().is_none_or(|it| (it.0, it.1) != (piece, range.start)) {
+            let (name, start) = (self.copy.piece(piece), range.start);
+            let read = paced(|| {
+                let found = self.job.archive.read(&name, &versions.get(&piece).cloned(), range)?;
+                let length = found.0.len();
+                Ok((found, length))
+            });
+            let note =
+                |it: io::Error| *error = Some(it).filter(|it| it.kind() != ErrorKind::NotFound);
+            let (bytes, version) = read.map_err(note).ok()?;
+            versions.extend(version.map(|it| (piece, it)));
+            *window = Some((piece, start, bytes));
+        }
+        window.as_ref().map(|it| it.2.clone())
+    }
+
+    fn passed(self, last: Head, has_all: bool) -> Passed {
+        let (copy, versions) = (self.copy.name.clone(), self.fetched.into_inner().versions);
+        Passed { receipt: Receipt { copy, versions, last }, catalog: self.catalog, has_all }
+    }
+}
+
+fn blocks_of(copy: &FileCopy) -> Range<u64> {
+    copy.file * SEGMENT_BLOCKS..(copy.file + 1) * SEGMENT_BLOCKS
+}
+
+struct Either<'a>(&'a dyn Pages, &'a dyn Pages);
+
+impl Pages for Either<'_> {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        self.0.page(reference).or_else(|_| self.1.page(reference))
+    }
+}

@@ -1,0 +1,64 @@
+//! Uploads the blocks of a file that the sealed head proves, each in its whole form.
+
+use std::io;
+
+use bytes::Bytes;
+use inquest_log::Head;
+use inquest_store::{CatalogWriter, Slots};
+
+use super::{Job, paced};
+use crate::copy::{FileCopy, PIECE_BYTES};
+
+pub(super) struct Upload {
+    copy: FileCopy,
+    /// How many pieces the store has taken. If the file changes between two tries, the copy fails its check.
+    pieces: u64,
+    is_finished: bool,
+}
+
+impl Upload {
+    pub fn new(job: &Job, file: u64) -> Self {
+        let name = format!("{}/{:032x}", job.rosters.latest().name(job.me), rand::random::<u128>());
+        Self {
+            copy: FileCopy { folder: job.folder.clone(), file, name },
+            pieces: 0,
+            is_finished: false,
+        }
+    }
+
+    pub fn finished(&self) -> Option<&FileCopy> {
+        self.is_finished.then_some(&self.copy)
+    }
+
+    /// After an error, the next call goes on with the piece that failed.
+    pub fn go_on(&mut self, job: &Job, anchor: &Head, slots: &Slots) -> io::Result<()> {
+        let (mut catalog, mut frames, mut piece) = (CatalogWriter::default(), Vec::new(), 0);
+        let provable = slots.blocks().filter(|&number| job.provable(number, anchor).is_some());
+        for block in provable.filter_map(|number| job.store.block(number)) {
+            catalog.push(&block, &mut frames)?;
+            if frames.len() as u64 >= PIECE_BYTES {
+                let mut rest = Bytes::from(std::mem::take(&mut frames));
+                while rest.len() as u64 >= PIECE_BYTES {
+                    self.send(job, piece, rest.split_to(PIECE_BYTES as usize))?;
+                    piece += 1;
+                }
+                frames.extend_from_slice(&rest);
+            }
+        }
+        if !frames.is_empty() {
+            self.send(job, piece, frames.into())?;
+        }
+        job.archive.create(&self.copy.catalog(), catalog.finish())?;
+        self.is_finished = true;
+        Ok(())
+    }
+
+    fn send(&mut self, job: &Job, piece: u64, bytes: Bytes) -> io::Result<()> {
+        if piece >= self.pieces {
+            let length = bytes.len();
+            paced(|| Ok((job.archive.create(&self.copy.piece(piece), bytes)?, length)))?;
+            self.pieces += 1;
+        }
+        Ok(())
+    }
+}

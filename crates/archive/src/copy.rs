@@ -1,0 +1,86 @@
+//! One upload of one file.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use inquest_log::{Head, Log, Pages};
+use inquest_store::SignedBlock;
+use itertools::Itertools;
+use rand::seq::SliceRandom;
+
+use crate::Archive;
+use crate::archive::LogFolder;
+
+/// The frames are cut into objects of this size, which fit in memory and take one request each.
+pub(crate) const PIECE_BYTES: u64 = 32 << 20;
+/// How many copies of a file are looked at in one go. A liar can upload any number.
+const MAX_COPIES: usize = 16;
+
+#[derive(Clone)]
+pub(crate) struct FileCopy {
+    pub folder: LogFolder,
+    pub file: u64,
+    /// `UPLOADER/NONCE`.
+    pub name: String,
+}
+
+impl FileCopy {
+    /// Some of those that the archive has. Uploaders take turns, and each has its own in random order.
+    pub fn listed(archive: &Archive, folder: &LogFolder, file: u64) -> io::Result<Vec<Self>> {
+        let mut names = archive.list(&folder.catalogs(file))?;
+        names.shuffle(&mut rand::rng());
+        let mut turns = BTreeMap::<Option<String>, usize>::new();
+        let with_turn = |name: String| {
+            let turn = turns.entry(name.split_once('/').map(|it| it.0.to_owned())).or_default();
+            *turn += 1;
+            (*turn, name)
+        };
+        let names = names.into_iter().map(with_turn).sorted_by_key(|it| it.0).take(MAX_COPIES);
+        Ok(names.map(|(_, name)| Self { folder: folder.clone(), file, name }).collect())
+    }
+
+    pub fn catalog(&self) -> String {
+        format!("{}/{}", self.folder.catalogs(self.file), self.name)
+    }
+
+    pub fn piece(&self, number: u64) -> String {
+        format!("{}/{}.{number}", self.folder.blocks(self.file), self.name)
+    }
+
+    /// Exactly that `range` of the frames. `window` gives a range of a piece, with a `width` that divides a piece's.
+    pub fn frames(
+        &self,
+        range: Range<u64>,
+        width: u64,
+        window: impl Fn(u64, Range<u64>) -> Option<Bytes>,
+    ) -> Option<Bytes> {
+        let share = |start: u64| {
+            let within = start % PIECE_BYTES;
+            let bytes = window(start / PIECE_BYTES, within..within + width)?;
+            part_of(&bytes, range.start.saturating_sub(start)..(range.end - start).min(width))
+        };
+        let starts = (range.start - range.start % width..range.end).step_by(width as usize);
+        // A page must not keep a whole window in memory.
+        let mut joined = Vec::new();
+        for start in starts {
+            joined.extend_from_slice(&share(start)?);
+        }
+        Some(joined.into())
+    }
+}
+
+pub(crate) fn part_of(bytes: &Bytes, range: Range<u64>) -> Option<Bytes> {
+    let range = usize::try_from(range.start).ok()?..usize::try_from(range.end).ok()?;
+    bytes.get(range).map(Bytes::copy_from_slice)
+}
+
+/// Whether the log of `head` has this block, and these are all of its pages. `forks` has the way there.
+pub(crate) fn is_proven(block: &SignedBlock, head: &Head, forks: &dyn Pages) -> bool {
+    is_under(block.head(), head, forks) && block.outline().is_some()
+}
+
+pub(crate) fn is_under(earlier: &Head, head: &Head, forks: &dyn Pages) -> bool {
+    earlier.blocks <= head.blocks && Log::new(head, forks).begins_with(earlier) == Ok(true)
+}

@@ -1,0 +1,158 @@
+//! Reads archived pages for questions.
+//!
+//! A request to the store takes about as long for a megabyte as for a page, and the pages of one question lie
+//! close together. So it reads whole *windows*, and keeps them for a few seconds.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use inquest_log::{Packed, PageId};
+use inquest_roster::Rosters;
+use inquest_store::{
+    Archived, Catalog, Frame, LogStore, MAX_CATALOG_BYTES, Ranges, SEGMENT_BLOCKS, SignedBlock,
+};
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
+
+use crate::archive::LogFolder;
+use crate::copy::{FileCopy, is_proven, part_of};
+use crate::{Archive, Version};
+
+const WINDOW_BYTES: u64 = 1 << 20;
+const CACHE_BYTES: u64 = 64 << 20;
+const KEPT: Duration = Duration::from_secs(10);
+/// A request that has failed is not made again for each page.
+const FAILURE_KEPT: Duration = Duration::from_secs(1);
+const MAX_LISTINGS: usize = 256;
+
+/// Clones share their cache.
+#[derive(Clone)]
+pub struct Reader {
+    archive: Arc<Archive>,
+    rosters: Rosters,
+    windows: Arc<Cache<WindowId, Kept<Bytes>, WindowWeight>>,
+    listings: Arc<Cache<String, Kept<Vec<FileCopy>>>>,
+}
+
+type WindowId = (String, Version, u64);
+/// What the store gave, and until when that holds.
+type Kept<T> = (Option<T>, Instant);
+
+#[derive(Clone)]
+struct WindowWeight;
+
+impl Weighter<WindowId, Kept<Bytes>> for WindowWeight {
+    fn weight(&self, _: &WindowId, (bytes, _): &Kept<Bytes>) -> u64 {
+        (1 << 10) + bytes.as_ref().map_or(0, |it| it.len() as u64)
+    }
+}
+
+impl Reader {
+    pub fn new(archive: Arc<Archive>, rosters: Rosters) -> Self {
+        let mut options = OptionsBuilder::new();
+        options.shards(1).estimated_items_capacity(256).weight_capacity(CACHE_BYTES);
+        // The window that was read last is the likeliest to be needed next.
+        let options = options.hot_allocation(0.5).build().expect("the options are complete");
+        let (hasher, lifecycle) = (DefaultHashBuilder::default(), DefaultLifecycle::default());
+        let windows = Arc::new(Cache::with_options(options, WindowWeight, hasher, lifecycle));
+        Self { archive, rosters, windows, listings: Arc::new(Cache::new(MAX_LISTINGS)) }
+    }
+
+    /// The same, for logs that later versions of the roster have added too.
+    pub fn under(&self, rosters: Rosters) -> Self {
+        Self { rosters, ..self.clone() }
+    }
+
+    pub fn archive(&self) -> &Arc<Archive> {
+        &self.archive
+    }
+
+    /// Frees what is no longer kept.
+    pub fn age(&self) {
+        let now = Instant::now();
+        self.windows.retain(|_, (_, until)| now < *until);
+        self.listings.retain(|_, (_, until)| now < *until);
+    }
+
+    /// Tries the block's frame in the copy that this keeper has checked, and then in the others.
+    fn find<T>(
+        &self,
+        store: &LogStore,
+        number: u64,
+        mut read: impl FnMut(Frame, Ranges) -> Option<T>,
+    ) -> Option<T> {
+        let (folder, file) = (LogFolder::of(store.owner(), &self.rosters), number / SEGMENT_BLOCKS);
+        let mut read_in = |copy: &FileCopy, frame, version: &dyn Fn(u64) -> Version| {
+            let window = |piece, range| self.window(copy.piece(piece), version(piece), range);
+            read(frame, &|range| copy.frames(range, WINDOW_BYTES, window))
+        };
+        let checked =
+            store.read_stub(file, |catalog| catalog.frame(number)).and_then(|(receipt, frame)| {
+                let copy = FileCopy { folder: folder.clone(), file, name: receipt.copy };
+                read_in(&copy, frame, &|piece| receipt.versions.get(&piece).cloned())
+            });
+        checked.or_else(|| {
+            let list = || FileCopy::listed(&self.archive, &folder, file).ok();
+            self.cached(&self.listings, &folder.catalogs(file), list)?.iter().find_map(|copy| {
+                let catalog = self.window(copy.catalog(), None, 0..MAX_CATALOG_BYTES)?;
+                read_in(copy, Catalog(&|range| part_of(&catalog, range)).frame(number)?, &|_| None)
+            })
+        })
+    }
+
+    fn window(&self, name: String, version: Version, range: Range<u64>) -> Option<Bytes> {
+        let id = (name, version, range.start);
+        self.cached(&self.windows, &id, || Some(self.archive.read(&id.0, &id.1, range).ok()?.0))
+    }
+
+    /// Threads that want the same wait for one request.
+    fn cached<K, T, W>(
+        &self,
+        cache: &Cache<K, Kept<T>, W>,
+        key: &K,
+        request: impl FnOnce() -> Option<T>,
+    ) -> Option<T>
+    where
+        K: std::hash::Hash + Eq + Clone,
+        T: Clone,
+        W: Weighter<K, Kept<T>> + Clone,
+    {
+        if cache.peek(key).is_some_and(|(_, until)| until <= Instant::now()) {
+            cache.remove(key);
+        }
+        let fill = || {
+            if self.archive.hangs() {
+                return Err(());
+            }
+            let found = request();
+            let until = Instant::now() + if found.is_some() { KEPT } else { FAILURE_KEPT };
+            Ok((found, until))
+        };
+        cache.get_or_insert_with(key, fill).ok()?.0
+    }
+}
+
+impl Archived for Reader {
+    fn page(
+        &self,
+        store: &LogStore,
+        id: PageId,
+        is_wanted: &dyn Fn() -> bool,
+        is_it: &mut dyn FnMut(Packed) -> bool,
+    ) {
+        if is_wanted() {
+            self.find(store, id.block, |frame, frames| {
+                is_it(frame.page(id.index, frames)?).then_some(())
+            });
+        }
+    }
+
+    fn block(&self, store: &LogStore, number: u64) -> Option<SignedBlock> {
+        let (tail, reaching) = (store.head()?.body, store.reaching(Some(Arc::new(self.clone()))));
+        self.find(store, number, |frame, frames| {
+            frame.block(frames).filter(|block| is_proven(block, &tail, &reaching))
+        })
+    }
+}

@@ -1,0 +1,269 @@
+//! The threads that wait for the archive, so that no other does. None runs until the roster names one.
+
+use std::borrow::Cow;
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use inquest_archive::{Anchor, Archive, Archivist, Duty, Objects, Outlook, Place, Reader};
+use inquest_check::Certified;
+use inquest_log::{Head, Packed, PageId};
+use inquest_proto::copies::Wholeness;
+use inquest_proto::{Input, Message};
+use inquest_roster::{COPIES, NodeId};
+use inquest_store::{Archived, LogStore, SignedBlock};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::RequestHandler;
+use crate::monitor::Page;
+use crate::start::host;
+use crate::stop::Stopper;
+
+const REST: Duration = Duration::from_secs(1);
+/// A whole seal is large.
+const SEAL_EVERY: Duration = Duration::from_secs(10);
+/// A keeper whose log ends this long before the seal is not waited for to upload.
+const SILENT_MS: u64 = 20_000;
+/// How many calls wait for the store at once.
+const MAX_READERS: usize = 16;
+
+/// Opens the store at a URL.
+pub type OpenArchive = Arc<dyn Fn(&str) -> io::Result<Arc<dyn Objects>> + Send + Sync>;
+
+/// With the `AWS_` variables of this process.
+pub fn open_archive(url: &str) -> io::Result<Arc<dyn Objects>> {
+    url.parse::<Place>().map_err(io::Error::other)?.open(&|name| std::env::var(name).ok())
+}
+
+/// What the archivist publishes.
+pub(crate) struct Archiving {
+    reader: Mutex<Option<Reader>>,
+    outlook: Mutex<Outlook>,
+    anchor_fails: AtomicBool,
+    readers: Arc<Semaphore>,
+}
+
+impl Default for Archiving {
+    fn default() -> Self {
+        let (reader, outlook, anchor_fails) = Default::default();
+        Self { reader, outlook, anchor_fails, readers: Arc::new(Semaphore::new(MAX_READERS)) }
+    }
+}
+
+impl Archiving {
+    pub fn measure(&self, page: &mut Page) {
+        let Some(reader) = self.reader.lock().clone() else { return };
+        let (outlook, archive) = (self.outlook.lock().clone(), reader.archive());
+        let is_up =
+            outlook.trouble.is_none() && !archive.hangs() && !self.anchor_fails.load(Relaxed);
+        page.add("archive_up", "1 if the archive takes and gives what it should", u8::from(is_up));
+        page.add(
+            "archive_waiting_files",
+            "Files that are due, and still on this disk",
+            outlook.waiting_files,
+        );
+        page.add(
+            "archive_damaged_files",
+            "Archived files with no sound copy",
+            outlook.damaged_files,
+        );
+        let traffic = &archive.traffic;
+        page.add(
+            "archive_requests_total",
+            "Requests to the archive",
+            traffic.requests.load(Relaxed),
+        );
+        page.add(
+            "archive_read_bytes_total",
+            "Bytes read from it",
+            traffic.read_bytes.load(Relaxed),
+        );
+        page.add(
+            "archive_written_bytes_total",
+            "Bytes sent to it",
+            traffic.written_bytes.load(Relaxed),
+        );
+    }
+}
+
+/// Starts the threads for each URL that the roster comes to name. They end with the node, or with the next URL.
+/// The first can be read from as soon as this returns.
+pub(crate) fn follow_roster(handler: RequestHandler, open: OpenArchive, stopper: Stopper) {
+    let (runtime, mut clusters, mut url) =
+        (handler.runtime.clone(), handler.board.cluster.subscribe(), None);
+    let mut follow = move || {
+        let named = url_of(&handler);
+        let Some(new) = named.clone().filter(|_| std::mem::replace(&mut url, named) != url) else {
+            return;
+        };
+        let (open, named) = (open.clone(), new.clone());
+        let archive = Arc::new(Archive::new(move || open(&named)));
+        let reader = Reader::new(archive, handler.cluster().rosters().clone());
+        *handler.board.archiving.reader.lock() = Some(reader.clone());
+        for (name, work) in [("archive", keep_archiving as Work), ("anchor", keep_anchoring)] {
+            let (handler, reader, url, ends) =
+                (handler.clone(), reader.clone(), new.clone(), stopper.clone());
+            let work = move || {
+                let goes_on =
+                    || ends.outcome().is_none() && url_of(&handler).as_ref() == Some(&url);
+                if catch_unwind(AssertUnwindSafe(|| work(&handler, reader, &goes_on))).is_err() {
+                    ends.stop(Err(format!("the {name} thread panicked")));
+                }
+            };
+            if let Err(error) = thread::Builder::new().name(name.into()).spawn(work) {
+                stopper.stop(Err(format!("cannot start a thread: {error}")));
+            }
+        }
+    };
+    follow();
+    runtime.spawn(async move {
+        while clusters.changed().await.is_ok() {
+            follow();
+        }
+    });
+}
+
+type Work = fn(&RequestHandler, Reader, &dyn Fn() -> bool);
+
+fn url_of(handler: &RequestHandler) -> Option<String> {
+    Some(handler.cluster().rosters().archive()?.url.clone())
+}
+
+fn keep_archiving(handler: &RequestHandler, reader: Reader, goes_on: &dyn Fn() -> bool) {
+    // The anchor opens the store meanwhile, so that the thread for its sockets does not give way too.
+    thread::sleep(REST);
+    host::give_way();
+    let (board, mut next_seal) = (&handler.board, Instant::now());
+    let mut archivist = Archivist::new(board.me, reader.clone());
+    while goes_on() {
+        let mut has_more = false;
+        for store in handler.shelf.logs().iter().take_while(|_| goes_on()) {
+            has_more |= tend(handler, &mut archivist, store);
+            let outlook = archivist.outlook();
+            let before = std::mem::replace(&mut *board.archiving.outlook.lock(), outlook.clone());
+            match (before.trouble, outlook.trouble) {
+                (None, Some(why)) => {
+                    tracing::error!("the archive fails, so old blocks stay here: {why}")
+                }
+                (Some(_), None) => tracing::info!("the archive works again"),
+                _ => {}
+            }
+            if outlook.wants_seal && next_seal <= Instant::now() {
+                next_seal = Instant::now() + SEAL_EVERY;
+                handler.inboxes.tell(&Input::WantSeal);
+            }
+        }
+        reader.age();
+        if !has_more {
+            thread::sleep(REST);
+        }
+    }
+}
+
+/// A starting notary listens for 3 s before it votes, which is time enough unless the store is down.
+fn keep_anchoring(handler: &RequestHandler, reader: Reader, goes_on: &dyn Fn() -> bool) {
+    let board = &handler.board;
+    let mut anchor = Anchor::new(board.me, reader.archive().clone());
+    while goes_on() {
+        let seen = board.seen.lock().clone();
+        let outcome = anchor.tend(seen.as_ref(), handler.cluster().rosters());
+        let had_failed = board.archiving.anchor_fails.swap(outcome.is_err(), Relaxed);
+        match outcome {
+            Ok(Some(saved)) => {
+                let message = Message::Seal(inquest_seal::Message::Seen(Some(saved)));
+                handler.inboxes.tell(&Input::Message { from: board.me, message });
+            }
+            Err(why) if !had_failed => {
+                tracing::error!("the archive fails to keep the seals: {why}")
+            }
+            _ => {}
+        }
+        thread::sleep(REST);
+    }
+}
+
+fn tend(handler: &RequestHandler, archivist: &mut Archivist, store: &LogStore) -> bool {
+    let (cluster, owner) = (handler.cluster(), store.owner());
+    let seal = handler.board.seal.borrow().clone();
+    let seal = seal.filter(|seal| !seal.seal().header.is_superseded(cluster.rosters()));
+    let duty = Duty {
+        rosters: cluster.rosters(),
+        sealed: seal.as_ref().and_then(|it| it.row(owner)).map(|row| row.head.body),
+        rank: seal.as_ref().map_or(0, |seal| rank(handler.board.me, owner, seal)),
+        is_whole: &|head: &Head| handler.wholeness(owner, head) == Wholeness::Whole,
+    };
+    archivist.tend(store, &duty, Instant::now())
+}
+
+/// The owner uploads first, since it has no block to rebuild.
+fn rank(me: NodeId, owner: NodeId, seal: &Certified) -> u32 {
+    let holders =
+        seal.row(owner).into_iter().flat_map(|row| row.holders.iter().copied().take(COPIES));
+    let runs = |&node: &NodeId| {
+        seal.row(node).is_some_and(|row| seal.time().ms_since(row.head.body.closed) < SILENT_MS)
+    };
+    [owner].into_iter().chain(holders).take_while(|&node| node != me).filter(runs).count() as u32
+}
+
+/// Gives no archived page, and notes whether one was asked for.
+#[derive(Default)]
+pub(crate) struct Need(AtomicBool);
+
+impl Archived for Need {
+    fn page(
+        &self,
+        _: &LogStore,
+        _: PageId,
+        _: &dyn Fn() -> bool,
+        _: &mut dyn FnMut(Packed) -> bool,
+    ) {
+        self.0.store(true, Relaxed);
+    }
+
+    fn block(&self, _: &LogStore, _: u64) -> Option<SignedBlock> {
+        self.0.store(true, Relaxed);
+        None
+    }
+}
+
+impl RequestHandler {
+    /// A handler that answers from the disk alone.
+    pub(crate) fn noting_need(&self) -> (Cow<'_, Self>, Arc<Need>) {
+        let need = Arc::new(Need::default());
+        match self.board.archiving.reader.lock().is_some() {
+            true => (
+                Cow::Owned(Self { shelf: self.shelf.reaching(need.clone()), ..self.clone() }),
+                need,
+            ),
+            false => (Cow::Borrowed(self), need),
+        }
+    }
+
+    /// A handler that waits for the archive, if that was needed and is worth a try.
+    pub(crate) fn meeting(&self, need: &Need) -> Option<Self> {
+        let reader = need.0.load(Relaxed).then(|| self.board.archiving.reader.lock().clone())??;
+        let reader =
+            (!reader.archive().hangs()).then(|| reader.under(self.cluster().rosters().clone()))?;
+        Some(Self { shelf: self.shelf.reaching(Arc::new(reader)), ..self.clone() })
+    }
+
+    /// Runs `job` on a thread of its own, in its turn.
+    pub(crate) fn aside(self, job: impl FnOnce(&Self) + Send + 'static) {
+        self.runtime.clone().spawn(async move {
+            let turn = self.board.archiving.readers.clone().acquire_owned().await;
+            let work = move || {
+                let _alone =
+                    rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build();
+                job(&self);
+                drop(turn);
+            };
+            if let Err(error) = thread::Builder::new().name("serving".into()).spawn(work) {
+                tracing::error!("cannot start a thread: {error}");
+            }
+        });
+    }
+}
