@@ -132,6 +132,7 @@ impl IndexAudit {
         if count as u64 > MAX_BLOCK_RECORDS {
             return Err(Unread::TooLarge);
         }
+        block.max_bytes.set(self.max_bytes.saturating_sub(self.weight()));
         let (mut prints, mut scratch) = (Vec::with_capacity(count.min(1 << 17)), Vec::new());
         block.chunks(Part::Records, |records| {
             if prints.is_empty() {

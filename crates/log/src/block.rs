@@ -1,6 +1,6 @@
 //! Whole blocks, as witnesses copy and check them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use inquest_roster::Hash;
@@ -10,7 +10,7 @@ use crate::branch::Child;
 use crate::directory::leaf::Bucket;
 use crate::filed::Filed;
 use crate::filed::gather::Gather;
-use crate::filed::reader::{InOrder, MISFILED, STRAY};
+use crate::filed::reader::{InOrder, MAX_KEPT_BYTES, MISFILED, STRAY};
 use crate::header::{Located, Part};
 use crate::history::Summary;
 use crate::page::Kind;
@@ -56,9 +56,12 @@ pub struct Opened<'a> {
     /// The leaves of a filed block, each with the first entry of the next, from when its records have been
     /// read until its run has.
     filed: RefCell<Option<Arc<FiledLeaves>>>,
+    /// A block whose leaves take more memory than this is [`Unread::TooLarge`].
+    pub(crate) max_bytes: Cell<usize>,
 }
 
-type FiledLeaves = Vec<(Filed, Option<Separator>)>;
+type FiledLeaves = Vec<FiledLeaf>;
+type FiledLeaf = (Filed, Option<Separator>);
 
 impl Block {
     /// Checks that the pages are exactly those of the head's last block, none missing or stray.
@@ -214,11 +217,15 @@ impl Opened<'_> {
             return Ok(known);
         }
         let (mut leaves, mut room) = (Vec::new(), self.info.positions.clone().count());
+        let mut free_bytes = self.max_bytes.get();
         self.leaves(Part::Own, |tree, leaf| {
             let (filed, extent) = leaf.page.stream_filed()?;
             tree.check(leaf, &extent)?;
-            leaves.push((filed, leaf.next.clone()));
             room = room.checked_sub(extent.count).ok_or(STRAY)?;
+            let next_key = leaf.next.as_ref().map_or(0, |next| next.key.len());
+            let bytes = 2 * size_of::<FiledLeaf>() + filed.weight() + next_key;
+            free_bytes = free_bytes.checked_sub(bytes).ok_or(Unread::TooLarge)?;
+            leaves.push((filed, leaf.next.clone()));
             Ok(())
         })?;
         Ok(leaves.into())
@@ -276,12 +283,13 @@ impl<'a> Log<'a> {
         let (peaks, located) = self.numbered(number)?;
         let (info, previous) = (located.info.clone(), peaks.summary());
         let place = RefCell::new(Place::start(Part::Records));
-        Ok(Opened { info, previous, located, pages: self.pages, place, filed: RefCell::default() })
+        let (filed, max_bytes) = (RefCell::default(), Cell::new(MAX_KEPT_BYTES));
+        Ok(Opened { info, previous, located, pages: self.pages, place, filed, max_bytes })
     }
 
-    /// If any page of the block is malformed, the short way there.
-    pub fn find_flaw(&self, number: u64) -> Read<Option<Probe>> {
-        let (outcome, at) = match self.open(number) {
+    /// If any page of the block is malformed, the short way there. It holds no more than `max_bytes` of a filed block.
+    pub fn find_flaw(&self, number: u64, max_bytes: usize) -> Read<Option<Probe>> {
+        let (outcome, at) = match self.open(number).inspect(|it| it.max_bytes.set(max_bytes)) {
             Ok(block) => match block.verify() {
                 Err(STRAY) => (Err(STRAY), block.first_stray(self)?),
                 outcome => (outcome, block.place.into_inner()),

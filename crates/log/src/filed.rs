@@ -4,13 +4,9 @@
 //! position. Filed, they share a leaf, and the lookup that finds a record has read it too. The block's
 //! [sequence](crate::sequence) says which leaf has the record at each position.
 //!
-//! | read | what it is held to |
-//! |---|---|
-//! | by position | The sequence's date and step. So these reads show one ordinary log, whatever the leaves say. |
-//! | by key | The block's span and ticks. It reads no page of the sequence. |
-//!
 //! Each record that has a position is in the run, so none can be hidden there. But a liar's leaf can have a
-//! *stray* record, which a read by its position does not give. The block is then malformed.
+//! *stray* record, whose position the sequence gives to another. The block is then malformed. So every record is
+//! read through the sequence, and all reads show one ordinary log, whatever else the leaves have.
 //!
 //! This module is the leaf. Each record names an earlier one as its *model*, mostly one of the same step, and spells
 //! out only what differs. `docs/formats.md` has the bytes.

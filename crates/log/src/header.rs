@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::directory::Directory;
 use crate::page::Kind;
 use crate::pages::require;
-use crate::ticks::{Dates, Flushes, Ticks};
+use crate::ticks::{Dates, Ticks};
 use crate::tree::{Top, Tree};
 use crate::{PageRef, Pages, Read, filed};
 
@@ -55,9 +55,9 @@ pub(crate) struct Header {
 pub(crate) struct Supplement {
     #[serde(skip)]
     pub ticks: Ticks,
-    /// Set in a [filed](crate::filed) block.
+    /// Whether the block is [filed](crate::filed).
     #[serde(skip)]
-    pub flushes: Option<Flushes>,
+    pub is_filed: bool,
     /// None in a block without records.
     pub directory: Option<Directory>,
     /// The latest page of notes, or [`PageRef::NONE`]. It must come last: see [`hash_of`](crate::page::hash_of).
@@ -70,7 +70,8 @@ pub(crate) enum Tagged {
     Reserved(Never),
     Plain(Supplement),
     WithTicks(Ticks, Supplement),
-    Filed(Ticks, Flushes, Supplement),
+    /// Readers pass over the bytes, and we write none.
+    Filed(Ticks, Option<bytes::Bytes>, Supplement),
 }
 
 impl From<Tagged> for Supplement {
@@ -78,7 +79,7 @@ impl From<Tagged> for Supplement {
         match tagged {
             Tagged::Plain(supplement) => supplement,
             Tagged::WithTicks(ticks, rest) => Self { ticks, ..rest },
-            Tagged::Filed(ticks, flushes, rest) => Self { ticks, flushes: Some(flushes), ..rest },
+            Tagged::Filed(ticks, _, rest) => Self { ticks, is_filed: true, ..rest },
         }
     }
 }
@@ -186,7 +187,7 @@ impl Located {
         let directory = supplement.as_ref().and_then(|it| it.directory.as_ref());
         let fits = directory.is_none_or(|it| !empty && it.fits(&info.positions, epoch));
         require(fits, "a directory does not fit its block")?;
-        info.is_filed = supplement.as_ref().is_some_and(|it| it.flushes.is_some());
+        info.is_filed = supplement.as_ref().is_some_and(|it| it.is_filed);
         let is_small = info.positions.end - start <= filed::MAX_BLOCK_RECORDS;
         require(is_small || !info.is_filed, "a filed block has too many records")?;
         info.has_snapshot = matches!(digest, Digest::Snapshot { .. });

@@ -15,7 +15,7 @@ use crate::notes::{self, Plan};
 use crate::page::{Kind, content_of, hash_of};
 use crate::rows::Row;
 use crate::tape::Tape;
-use crate::ticks::{Flushes, TickWriter, Ticks};
+use crate::ticks::{TickWriter, Ticks};
 use crate::writer::{ChunkTree, PageWriter};
 use crate::{Block, Extension, Head, Log, Packed, PageId, PageRef, Read, Record};
 
@@ -370,12 +370,12 @@ impl Packer {
     }
 
     /// Call after `contents`.
-    fn supplement(&self, (ticks, flushes): (Ticks, Flushes)) -> Tagged {
+    fn supplement(&self, ticks: Ticks) -> Tagged {
         let directory = self.directory.clone().filter(|_| self.next > self.head.end);
         let notes = self.notes.last().unwrap_or(PageRef::NONE);
-        let rest = Supplement { ticks: Ticks::default(), flushes: None, directory, notes };
+        let rest = Supplement { ticks: Ticks::default(), is_filed: false, directory, notes };
         match self.next > self.head.end {
-            true if self.out.is_filed => Tagged::Filed(ticks, flushes, rest),
+            true if self.out.is_filed => Tagged::Filed(ticks, None, rest),
             true => Tagged::WithTicks(ticks, rest),
             false => Tagged::Plain(rest),
         }

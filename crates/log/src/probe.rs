@@ -110,7 +110,7 @@ impl Log<'_> {
 }
 
 impl Probe {
-    /// The read of [`Log::record_under`] in a filed block.
+    /// Shows a stray record that [`Log::record_under`] has met.
     pub fn of_filed(block: u64, key: &[u8], position: Position) -> Self {
         let place = Place { part: Part::Own, key: filed(key)[..].into(), position };
         Self { block, target: Target::Leaf(place) }

@@ -5,10 +5,7 @@
 //!
 //! Like a separator, a tick is a promise to which each chunk is held when it is read. So a reader of a
 //! block with a false tick either finds it malformed, or sees what it would if the records had that date.
-//!
-//! A filed block's header lists its flushes too, and each leaf of its sequence is held to that list.
 
-use bytes::Buf;
 use inquest_roster::{Position, Time};
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +15,6 @@ use crate::{Entry, Record};
 
 /// Any later ticks of a block promise nothing.
 const MAX_TICKS: usize = 64;
-/// A header lists no more.
-const MAX_FLUSHES: usize = 128;
 /// A block with no more dates than this lists them all, and any other those of its flushes.
 const FEW_DATES: usize = 24;
 
@@ -30,17 +25,11 @@ type Tick = (Position, Time);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ticks(bytes::Bytes);
 
-/// For each flush of a filed block, what it adds to the position of the last, or to the block's start. None if
-/// they are too many.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Flushes(Option<bytes::Bytes>);
-
-/// The ticks and flushes of a block whose place in its log is known.
+/// The ticks of a block whose place in its log is known.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Dates {
     start: Tick,
     ticks: Ticks,
-    flushes: Flushes,
 }
 
 /// Follows the records of an open block.
@@ -48,32 +37,16 @@ pub(crate) struct Dates {
 pub(crate) struct TickWriter {
     /// Each with whether it has a flush.
     ticks: Vec<(Tick, bool)>,
-    flushes: Vec<Position>,
 }
 
 impl Located {
     pub fn dates(&self) -> Dates {
         let ticks = self.supplement.as_ref().map(|it| it.ticks.clone()).unwrap_or_default();
-        let flushes =
-            self.supplement.as_ref().and_then(|it| it.flushes.clone()).unwrap_or_default();
-        Dates { start: (self.info.positions.start, self.info.opened), ticks, flushes }
+        Dates { start: (self.info.positions.start, self.info.opened), ticks }
     }
 }
 
 impl Dates {
-    /// The positions of all flushes, if the header lists them.
-    pub fn flushes(&self) -> Option<impl Iterator<Item = Position> + use<>> {
-        let (mut rest, mut position) = (self.flushes.0.clone()?, self.start.0);
-        let next = move || {
-            let mut input = Input(&rest);
-            position = position.checked_add(input.varint()?)?;
-            let used = rest.len() - input.0.len();
-            rest.advance(used);
-            Some(position)
-        };
-        Some(std::iter::from_fn(next).take(MAX_FLUSHES))
-    }
-
     /// The latest date that the record at `position`, or an earlier one of the block, may have.
     pub fn latest(&self, position: Position) -> Option<Time> {
         let (mut input, (mut end, mut time)) = (Input(&self.ticks.0), self.start);
@@ -92,9 +65,6 @@ impl TickWriter {
     #[inline]
     pub fn push(&mut self, record: &Record) {
         let (end, is_flush) = (record.position + 1, matches!(record.entry, Entry::Flush));
-        if is_flush && self.flushes.len() <= MAX_FLUSHES {
-            self.flushes.push(record.position);
-        }
         match self.ticks.last_mut() {
             Some((last, has_flush)) if record.time <= last.1 => {
                 (last.0, *has_flush) = (end, *has_flush || is_flush);
@@ -104,12 +74,7 @@ impl TickWriter {
     }
 
     /// Ends the block, given its first position and when it opened.
-    pub fn close(&mut self, mut last: Tick) -> (Ticks, Flushes) {
-        let (are_listed, mut flushes) = (self.flushes.len() <= MAX_FLUSHES, Vec::new());
-        self.flushes.drain(..).fold(last.0, |last, position| {
-            flushes.varint(position - last);
-            position
-        });
+    pub fn close(&mut self, mut last: Tick) -> Ticks {
         let (are_few, mut bytes) = (self.ticks.len() <= FEW_DATES, Vec::new());
         let listed = self.ticks.drain(..).filter(|&(_, has_flush)| has_flush || are_few);
         for ((end, time), _) in listed.take(MAX_TICKS) {
@@ -117,6 +82,6 @@ impl TickWriter {
             bytes.varint(time.0.saturating_sub(last.1.0));
             last = (end, time.max(last.1));
         }
-        (Ticks(bytes.into()), Flushes(are_listed.then(|| flushes.into())))
+        Ticks(bytes.into())
     }
 }

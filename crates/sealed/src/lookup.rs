@@ -8,6 +8,7 @@ use inquest_log::{
     BlockInfo, Key, LinkKey, Log, Placed, Probe, Reach, Read, Record, Searched, Unread, Version,
 };
 use inquest_roster::{NodeId, Position, Time};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::View;
@@ -99,10 +100,23 @@ impl<'a> Reader<'a> {
     }
 
     pub fn is_flush(&self, position: Position) -> Read<bool> {
-        self.note(self.log.is_flush(position), || Lookup::Record { position })
+        self.flushes(position..position.saturating_add(1)).next().transpose().map(|it| it.is_some())
     }
 
-    /// See [`Log::record_under`]. Only a check that cannot convict anybody may rest on this.
+    /// The positions of the flushes in a span. It ends after its first error.
+    pub fn flushes(&self, span: Range<Position>) -> impl Iterator<Item = Read<Position>> {
+        let mut rest = span;
+        let in_next_leaf = move || {
+            let (position, end) = (rest.start, rest.end);
+            let read = (position < end).then(|| self.log.flushes_around(position))?;
+            rest.start = read.as_ref().map_or(end, |it| it.1);
+            let is_within = move |it: &Position| (position..end).contains(it);
+            let read = self.note(read, || Lookup::Record { position });
+            Some(read.map(|(flushes, _)| flushes.into_iter().filter(is_within)))
+        };
+        std::iter::from_fn(in_next_leaf).flatten_ok()
+    }
+
     pub fn record_under(&self, key: &[u8], position: Position) -> Read<Record> {
         let read = self.log.record_under(key, position);
         self.note(read, || {

@@ -3,7 +3,7 @@
 use inquest_check::answer::Status;
 use inquest_check::{Answer, Subject};
 use inquest_log::{Entry, Record};
-use inquest_rules::{Cause, Event};
+use inquest_rules::{Cause, Event, Tuple};
 
 use crate::bursts::{ORIGIN, burst};
 use crate::hunts::{mesh, rounds};
@@ -14,6 +14,40 @@ fn file_stray(stage: &mut Stage, node: usize, event: Event) {
     let position = stage.log(node, Entry::Flush);
     let (time, entry) = (stage.now, Entry::Event { event, note: None });
     stage.nodes[node].packer.push_stray(&Record { position, time, step: position, entry });
+}
+
+/// Runs `steps`, in which `node` closes no block. Its first event under `key` then becomes a stray, which agrees
+/// with the rules and with all that the node signs. Its position goes to a removal under an earlier prefix.
+fn displace(stage: &mut Stage, node: usize, key: &str, steps: impl FnOnce(&mut Stage)) {
+    let (mut packer, keys) = (stage.nodes[node].packer.clone(), stage.pattern(key));
+    steps(stage);
+    let (start, mut is_done) = (packer.next_position() as usize, false);
+    for record in &stage.nodes[node].records[start..] {
+        let step = if record.entry.opens_step() {
+            record.position
+        } else {
+            last_step(stage, node, record)
+        };
+        let record = Record { step, ..record.clone() };
+        match record.entry.event().filter(|it| !is_done && keys.matches_key(it.tuple.key())) {
+            None => packer.push(&record),
+            Some(event) => {
+                let mut key = event.tuple.key().to_vec();
+                key[2] -= 1;
+                let event = Event { tuple: Tuple::new(&key, &[]), present: false, ..event.clone() };
+                packer.push(&Record { entry: Entry::Event { event, note: None }, ..record });
+                packer.push_stray(&record);
+                is_done = true;
+            }
+        }
+    }
+    assert!(is_done);
+    stage.nodes[node].packer = packer;
+}
+
+fn last_step(stage: &Stage, node: usize, record: &Record) -> u64 {
+    let earlier = &stage.nodes[node].records[..record.position as usize];
+    earlier.iter().rfind(|it| it.entry.opens_step()).unwrap().position
 }
 
 fn names_only(answer: &Answer, liar: &str) -> bool {
@@ -69,6 +103,39 @@ fn a_stray_in_the_middle_of_a_folded_hunt_names_its_liar() {
     let (offer, gone) = (stage.tuple(ORIGIN), stage.tuple(ORIGIN).key_only());
     file_stray(&mut stage, 6, Event { tuple: offer, present: true, cause: Cause::Input });
     file_stray(&mut stage, 6, Event { tuple: gone, present: false, cause: Cause::Input });
+    rounds(&mut stage, 10);
+    let answer = burst(&stage, 9, ROUTE);
+    assert!(answer.vertices[0].folded.is_some() && names_only(&answer, "r-6"), "{answer:#?}");
+}
+
+#[test]
+fn a_stray_send_that_its_receiver_has_names_its_sender() {
+    let mut stage = Stage::new(&[(0, 1, 1), (0, 2, 1), (1, 2, 1)]);
+    displace(&mut stage, 1, &format!("advert(to r-2, {PREFIX})"), |stage| {
+        stage.put(0, ORIGIN);
+        stage.settle();
+    });
+    stage.wait(7);
+    // That offer loses again, so its sender's log is read only to confirm it.
+    stage.put(2, "link(r-0, 2)");
+    stage.put(2, "link(r-1, 9)");
+    stage.wait(2);
+    let answer = stage.why(2, ROUTE);
+    assert!(names_only(&answer, "r-1"), "{answer:#?}");
+    assert!(answer.vertices.iter().all(|it| it.node != "r-1" && it.status != Status::Faulty));
+}
+
+#[test]
+fn a_stray_that_agrees_with_the_rules_is_named_behind_a_fold() {
+    let mut stage = mesh();
+    stage.retract(0, ORIGIN);
+    rounds(&mut stage, 2);
+    displace(&mut stage, 6, ROUTE, |stage| {
+        for peer in (1..10).filter(|&peer| peer != 6) {
+            let batch = stage.tell(peer, 6);
+            stage.accept(6, &batch);
+        }
+    });
     rounds(&mut stage, 10);
     let answer = burst(&stage, 9, ROUTE);
     assert!(answer.vertices[0].folded.is_some() && names_only(&answer, "r-6"), "{answer:#?}");

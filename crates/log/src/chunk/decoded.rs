@@ -61,6 +61,10 @@ impl Chunk {
         self.row(position).map(|&Row { time, step, .. }| Placed { time, step })
     }
 
+    pub fn flushes(&self) -> impl Iterator<Item = Position> {
+        self.rows.iter().filter(|row| matches!(row.entry, Kept::Flush)).map(|row| row.position)
+    }
+
     fn row(&self, position: Position) -> Option<&Row> {
         // Outside a snapshot positions are dense, so the first guess is right.
         let guess = usize::try_from(position.checked_sub(self.first_position())?).ok()?;

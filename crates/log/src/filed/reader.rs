@@ -1,37 +1,47 @@
-//! Reads the records of a filed block, by position and by key.
+//! Reads the records of a filed block.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use inquest_roster::Position;
 use inquest_roster::short::{order, same};
+use smallvec::SmallVec;
 
 use super::Filed;
 use crate::filing::filed;
 use crate::header::{Located, Part};
 use crate::page::{Body, WRONG_KIND};
-use crate::pages::require;
 use crate::reader::{RECORD_WORK, SKIPS};
 use crate::rows::Row;
 use crate::sequence::{Sequence, UNFILED};
 use crate::tree::{Leaf, Tree};
-use crate::{Entry, Log, Page, Pages, Placed, Read, Record, Touched, Unread};
+use crate::{Log, Page, Pages, Placed, Read, Record, Touched, Unread};
 
 /// A correct node's largest block takes less than this. A liar's leaves can be full of strays.
-const MAX_KEPT_BYTES: usize = 192 << 20;
+pub(crate) const MAX_KEPT_BYTES: usize = 192 << 20;
 
 pub(crate) const MISPLACED: Unread = Unread::Malformed("a record is not where its sequence has it");
 pub(crate) const STRAY: Unread = Unread::Malformed("a run has a record that its sequence does not");
 pub(crate) const MISFILED: Unread = Unread::Malformed("a record does not decode under its key");
 
+type Flushes = SmallVec<[Position; 4]>;
+
 impl Log<'_> {
-    /// The record at `position`, which the index has under `key`. In a filed block this reads only the leaf
-    /// that the lookup did, and so may give a [stray](crate::filed) record.
+    /// The record at `position`, which the index has under `key`. If it is another key's, and that entry is a
+    /// [stray](crate::filed) record, the block is malformed.
     pub fn record_under(&self, key: &[u8], position: Position) -> Read<Record> {
-        let block = self.locate(position)?;
-        let found = block.info.is_filed.then(|| self.filed_under(&block, &filed(key), position));
-        found.transpose()?.flatten().map_or_else(|| self.record(position), Ok)
+        let record = self.record(position)?;
+        let is_its_key = match record.entry.event() {
+            Some(event) => same(event.tuple.key(), key),
+            None => record.entry.key().is_some_and(|(own, _)| same(&own, key)),
+        };
+        if !is_its_key
+            && let block = self.locate(position)?
+            && block.info.is_filed
+        {
+            self.check_filed(&block, &filed(key), position)?;
+        }
+        Ok(record)
     }
 
     /// The date and step of the record at `position`. In a filed block this reads only the sequence.
@@ -46,50 +56,15 @@ impl Log<'_> {
         .ok_or(SKIPS)
     }
 
-    /// The positions of the flushes in a span of one block. A filed block's header mostly has them.
-    pub fn flushes(&self, span: Range<Position>) -> impl Iterator<Item = Read<Position>> {
-        let listed = (!span.is_empty()).then(|| self.locate(span.start)).transpose().map(|block| {
-            let block = block.filter(|it| span.end <= it.info.positions.end)?;
-            Some(Vec::from_iter(block.dates().flushes()?.filter(|it| span.contains(it))))
-        });
-        let rest = if matches!(listed, Ok(None)) { span } else { 0..0 };
-        let read = self.records(rest).filter_map(|record| {
-            record.map(|it| (it.entry == Entry::Flush).then_some(it.position)).transpose()
-        });
-        let error = listed.as_ref().err().copied();
-        error.map(Err).into_iter().chain(listed.into_iter().flatten().flatten().map(Ok)).chain(read)
-    }
-
-    /// Whether the record at `position` is a flush.
-    pub fn is_flush(&self, position: Position) -> Read<bool> {
-        match self.locate(position)?.dates().flushes() {
-            Some(mut listed) => Ok(listed.any(|it| it == position)),
-            None => Ok(self.record(position)?.entry == Entry::Flush),
-        }
-    }
-
-    /// None unless the block's own run has an entry with that filed key and position.
-    pub(crate) fn filed_under(
-        &self,
-        block: &Located,
-        key: &[u8],
-        position: Position,
-    ) -> Read<Option<Record>> {
+    /// The flushes in the leaf that has `position`, and where that leaf ends. In a filed block this reads only
+    /// the sequence.
+    pub fn flushes_around(&self, position: Position) -> Read<(Flushes, Position)> {
         self.pages.spend(RECORD_WORK)?;
-        let Some(tree) = block.tree(Part::Own, self.pages) else { return Ok(None) };
-        let leaf = self.leaves.floor(Part::Own, &tree, key, position)?;
-        let filed = filed_in(&leaf.page)?;
-        let is_before = |row: Row| order(row.key, key).then(row.position.cmp(&position)).is_lt();
-        let index = filed.rows.partition_point(is_before);
-        if !filed.rows.get(index).is_some_and(|row| row.position == position && same(row.key, key))
-        {
-            return Ok(None);
+        match self.leaf_at(position)?.body()? {
+            Body::Sequence(it) => Ok((it.all.flushes().collect(), it.all.end())),
+            Body::Chunk(_, it) => Ok((it.all.flushes().collect(), it.extent.most + 1)),
+            _ => Err(WRONG_KIND),
         }
-        let record = filed.record(index).ok_or(MISFILED)?;
-        let in_block = (block.info.positions.start..=position).contains(&record.step);
-        let by_tick = block.dates().latest(position).is_none_or(|latest| record.time <= latest);
-        require(in_block && by_tick, "a record's step or date does not fit its block")?;
-        Ok(Some(record))
     }
 
     /// The record at a position of a `sequence` that has passed its checks.
@@ -101,8 +76,17 @@ impl Log<'_> {
 
     /// Malformed if the own run has a record at that filed key and position, and a read by position does not give it.
     pub(crate) fn check_filed(&self, block: &Located, key: &[u8], position: Position) -> Read<()> {
-        match self.filed_under(block, key, position)? {
-            Some(record) if self.record(position)? != record => Err(STRAY),
+        self.pages.spend(RECORD_WORK)?;
+        let Some(tree) = block.tree(Part::Own, self.pages) else { return Ok(()) };
+        let leaf = self.leaves.floor(Part::Own, &tree, key, position)?;
+        let filed = filed_in(&leaf.page)?;
+        let is_before = |row: Row| order(row.key, key).then(row.position.cmp(&position)).is_lt();
+        let index = filed.rows.partition_point(is_before);
+        match filed.rows.get(index) {
+            Some(row) if row.position == position && same(row.key, key) => {
+                let record = filed.record(index).ok_or(MISFILED)?;
+                if self.record(position)? == record { Ok(()) } else { Err(STRAY) }
+            }
             _ => Ok(()),
         }
     }
@@ -149,14 +133,7 @@ impl Tree<'_> {
     /// A leaf of a sequence, once it is checked.
     pub fn sequence<'l>(&self, leaf: &'l Leaf) -> Read<&'l Sequence> {
         let Body::Sequence(sequence) = leaf.page.body()? else { return Err(WRONG_KIND) };
-        self.check(leaf, &sequence.extent)?;
-        let (sequence, span) = (&sequence.all, sequence.all.first..sequence.all.end());
-        let listed = self.dates.flushes().map(|all| all.filter(|it| span.contains(it)));
-        require(
-            listed.is_none_or(|it| it.eq(sequence.flushes())),
-            "a header misstates its flushes",
-        )?;
-        Ok(sequence)
+        self.check(leaf, &sequence.extent).map(|()| &sequence.all)
     }
 }
 

@@ -1,7 +1,7 @@
 //! What filing saves, and what a signer can do with it.
 
 use inquest_log::{
-    Commitment, Cursor, Entry, Log, Page, Probe, Read, Record, ResetReason, Touched, Unread,
+    Commitment, Cursor, Entry, IndexAudit, Log, Page, Probe, Record, ResetReason, Touched, Unread,
 };
 use inquest_roster::{NodeId, Signed};
 use inquest_rules::{Cause, Event, Tuple};
@@ -18,8 +18,18 @@ fn input(key: &[u8]) -> Entry {
     Entry::Event { event, note: None }
 }
 
+fn flushes(log: &Log) -> Vec<u64> {
+    let (mut all, mut next) = (Vec::new(), 0);
+    while next < log.head().end {
+        let (found, end) = log.flushes_around(next).unwrap();
+        all.extend(found);
+        next = end;
+    }
+    all
+}
+
 #[test]
-fn the_history_of_a_topic_takes_one_leaf_and_none_of_the_sequence() {
+fn the_history_of_a_topic_takes_one_leaf() {
     let mut model = Model::new(1, 1 << 20);
     for topic in (0..20).flat_map(|_| 0..250) {
         model.push(input(&[2, 1, topic]));
@@ -35,26 +45,43 @@ fn the_history_of_a_topic_takes_one_leaf_and_none_of_the_sequence() {
         }
         let count = |kind| touched.pages().iter().filter(|it| it.content()[0] == kind).count();
         // The leaf before it shows that the topic does not start there.
-        assert!(versions.len() == 20 && count(FILED) <= 2 && count(SEQUENCE) == 0);
+        assert!(versions.len() == 20 && count(FILED) <= 2);
     }
 }
 
 #[test]
-fn flushes_are_found_in_the_header_unless_they_are_very_many() {
-    for (flushes, are_listed) in [(20, true), (128, true), (129, false)] {
-        let mut model = Model::new(1, 1 << 20);
-        for _ in 0..flushes {
-            model.push(input(&[2, 1, 1]));
-            model.push(Entry::Flush);
-        }
-        model.close();
-        let touched = Touched::new(&model.pages);
-        let log = Log::new(&model.head(), &touched);
-        let found: Read<Vec<_>> = log.flushes(2..2 * flushes).collect();
-        assert_eq!(found, Ok((3..2 * flushes).step_by(2).collect()));
-        assert_eq!([log.is_flush(4), log.is_flush(5)], [Ok(false), Ok(true)]);
-        assert_eq!(touched.pages().len() == 2, are_listed);
+fn flushes_are_found_in_the_sequence_alone() {
+    let mut model = Model::new(1, 1 << 20);
+    for _ in 0..300 {
+        model.push(input(&[2, 1, 1]));
+        model.push(Entry::Flush);
     }
+    model.close();
+    let touched = Touched::new(&model.pages);
+    assert_eq!(flushes(&Log::new(&model.head(), &touched)), Vec::from_iter((1..600).step_by(2)));
+    let count = |kind| touched.pages().iter().filter(|it| it.content()[0] == kind).count();
+    assert_eq!((count(FILED), count(SEQUENCE)), (0, 3));
+}
+
+/// Keys that share all but their last bytes take little in a page, and much once they are decoded.
+#[test]
+fn an_audit_holds_no_more_of_a_filed_block_than_its_limit() {
+    let mut model = Model::new(1, 1 << 20);
+    for turn in 0..20_000 {
+        model.push(input(&[&[2; 250][..], &[(turn % 4) as u8]].concat()));
+    }
+    model.close();
+    let log = model.log();
+    let audit = |max_bytes| {
+        let audit = IndexAudit::resume(&log, 0, max_bytes, |_| Ok(()));
+        audit?.check(&log.open(0)?, |_| Ok(()))
+    };
+    assert!(model.blocks[0].packed_bytes() < 1 << 20);
+    assert_eq!([4 << 20, 16 << 20].map(audit), [Err(Unread::TooLarge), Ok(Default::default())]);
+    assert_eq!(
+        [4 << 20, 16 << 20].map(|it| log.find_flaw(0, it)),
+        [Err(Unread::TooLarge), Ok(None)]
+    );
 }
 
 #[test]
@@ -158,12 +185,12 @@ fn a_block_that_passes_its_audit_gives_the_same_records_by_key_and_by_position()
                     let version = by_key.next().unwrap();
                     assert_eq!(&log.record_under(&version.key, version.position).unwrap(), record);
                 }
-                let flushes = records.iter().filter(|it| it.entry == Entry::Flush);
-                assert!(log.flushes(0..end).map(Result::unwrap).eq(flushes.map(|it| it.position)));
+                let logged = records.iter().filter(|it| it.entry == Entry::Flush);
+                assert!(logged.map(|it| it.position).eq(flushes(&log)));
                 passed += usize::from(by_key.next().is_none());
             }
             Err(Unread::Malformed(flaw)) => {
-                let probe = log.find_flaw(0).unwrap().unwrap();
+                let probe = log.find_flaw(0, usize::MAX).unwrap().unwrap();
                 assert!(matches!(log.probe(&probe), Err(Unread::Malformed(_))), "{flaw}");
                 assert_eq!(model.log().probe(&probe), Ok(()));
                 probed += 1;
@@ -184,11 +211,11 @@ fn a_probe_shows_a_stray_record() {
     let leaf = Page::unpack(&leaf.rewritten(|all| all.push(stray.clone())).unwrap()).unwrap();
     let (head, pages) = rewritten(&model, leaf.id(), leaf.content().to_vec());
     let log = Log::new(&head, &pages);
-    assert_eq!(log.record_under(&[2, 1, 4], 0), Ok(stray));
+    assert!(matches!(log.record_under(&[2, 1, 4], 0), Err(Unread::Malformed(_))));
     assert_eq!(log.record(0).as_ref(), Ok(&model.records[0]));
     let audited = model.audit(0).check(&log.open(0).unwrap(), |_| Ok(()));
     assert!(matches!(audited, Err(Unread::Malformed(_))));
-    let probe = log.find_flaw(0).unwrap().unwrap();
+    let probe = log.find_flaw(0, usize::MAX).unwrap().unwrap();
     assert_eq!(probe, Probe::of_filed(0, &[2, 1, 4], 0));
     assert!(matches!(log.probe(&probe), Err(Unread::Malformed(_))));
     assert_eq!(model.log().probe(&probe), Ok(()));

@@ -155,7 +155,7 @@ fn a_signer_that_mutates_a_page_is_caught_or_changes_no_lookup() {
             match audited {
                 Err(flaw @ Unread::Malformed(_)) => {
                     malformed += 1;
-                    let probed = log.probe(&log.find_flaw(15).unwrap().unwrap());
+                    let probed = log.probe(&log.find_flaw(15, usize::MAX).unwrap().unwrap());
                     assert!(matches!(probed, Err(Unread::Malformed(_))), "{flaw}");
                 }
                 Ok(Findings { flaw: Some(probe), .. }) => {
@@ -252,7 +252,7 @@ fn mutated_ticks_vouch_for_nothing_false_or_are_shown_to_be_malformed() {
             .filter(|it| log.had_reached(it.position + 1, it.time.minus_ms(1)) == Ok(true));
         let Some(belied) = early.next() else { continue };
         assert!(matches!(log.record(belied.position), Err(Unread::Malformed(_))));
-        let probe = log.find_flaw(0).unwrap().unwrap();
+        let probe = log.find_flaw(0, usize::MAX).unwrap().unwrap();
         assert!(matches!(log.probe(&probe), Err(Unread::Malformed(_))));
         assert_eq!(model.log().probe(&probe), Ok(()));
         assert!(model.audit(0).check(&log.open(0).unwrap(), |_| Ok(())).is_err());

@@ -122,7 +122,8 @@ impl Auditor {
         }
         let outcome = self.next(&mut view, block, &mut found);
         if outcome.is_err() {
-            found.extend(flaw(&View::new(cluster, head, block.pages()), number).ok().flatten());
+            let view = View::new(cluster, head, block.pages());
+            found.extend(flaw(&view, number, self.max_bytes).ok().flatten());
         }
         if found.is_empty() { outcome.map(|()| found) } else { Ok(found) }
     }
@@ -137,7 +138,9 @@ impl Auditor {
     ) -> Read<Vec<Evidence>> {
         let view = View::new(cluster, head, pages);
         match view.log.open(number) {
-            Err(unread @ Unread::Malformed(_)) => Ok(vec![flaw(&view, number)?.ok_or(unread)?]),
+            Err(unread @ Unread::Malformed(_)) => {
+                Ok(vec![flaw(&view, number, self.max_bytes)?.ok_or(unread)?])
+            }
             block => self.block(cluster, head, pages, &block?),
         }
     }
@@ -184,8 +187,8 @@ impl Auditor {
 
 /// Evidence that a page of the block is malformed, if one is. Wrong pages prove nothing, but a head
 /// that commits to an invalid tree convicts its signer.
-pub(crate) fn flaw(view: &View, number: u64) -> Read<Option<Evidence>> {
-    let Some(probe) = view.log.find_flaw(number)? else { return Ok(None) };
+pub(crate) fn flaw(view: &View, number: u64, max_bytes: usize) -> Read<Option<Evidence>> {
+    let Some(probe) = view.log.find_flaw(number, max_bytes)? else { return Ok(None) };
     Evidence::prove_in(view, Claim::Malformed(Lookup::Page(probe)))
 }
 

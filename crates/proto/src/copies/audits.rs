@@ -302,5 +302,8 @@ fn replay_block(
 
 /// Evidence that the block which ends in `head` is malformed, if `pages` show that.
 pub(super) fn flaw(cluster: &Cluster, head: &Signed<Head>, pages: &PageSet) -> Option<Evidence> {
-    auditor::flaw(&View::new(cluster, head, pages), head.body.blocks.checked_sub(1)?).ok()?
+    // The block is refused whatever this finds.
+    const MAX_BYTES: usize = 32 << 20;
+    auditor::flaw(&View::new(cluster, head, pages), head.body.blocks.checked_sub(1)?, MAX_BYTES)
+        .ok()?
 }

@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
 use inquest_log::{Entry, Key, LinkKey, Message, Read, Record, Span, Unread};
-use inquest_roster::{Format, NodeId, Position};
+use inquest_roster::{NodeId, Position};
 use inquest_rules::{
     Bridges, Cause, Derivation, Event, Facts, Kind, Pattern, Program, Shortfall, Support, TableId,
     Tuple,
@@ -21,7 +21,7 @@ use smallvec::SmallVec;
 
 use super::cell::{Reader, Reads};
 use super::difference::{Replayed, Watch};
-use super::timeline::{ReadBy, Timeline, event, unlisted};
+use super::timeline::{Timeline, event, unlisted};
 use super::{Beliefs, Moment, UnknownSenders, Window};
 use crate::evidence::first_that_holds;
 use crate::history::all_versions;
@@ -64,9 +64,6 @@ pub(super) struct Replayer<'a> {
     /// The last step that has been applied, and the end of what is known of it.
     step: Option<Position>,
     pub now: Position,
-    /// The position and step of the last change that has been applied.
-    last_step: Option<(Position, Position)>,
-    reads_by: ReadBy,
     followed: Vec<Followed>,
     by_keys: HashMap<Pattern, usize>,
     /// The first few timelines of each table that have more than one key.
@@ -110,16 +107,12 @@ struct Followed {
 impl Replay {
     /// The claim that the node's index of some keys is true throughout a window.
     pub fn of_interval(view: &View, window: &Window) -> Read<Self> {
-        Self::of_interval_by(view, window, ReadBy::Position)
-    }
-
-    fn of_interval_by(view: &View, window: &Window, by: ReadBy) -> Read<Self> {
         let Window { ref keys, from, to } = *window;
         let end = Moment { before: view.position_after(to)?, time: to };
         let Some(last) = end.before.checked_sub(1) else {
             // A log with nothing in it still says that nothing was received.
             let start = Moment { time: from, ..end };
-            return Replayer::across(view, &keys.keys_only(), [start, end], by)?.finish(Vec::new());
+            return Replayer::across(view, &keys.keys_only(), [start, end])?.finish(Vec::new());
         };
         let mut start = Moment { before: view.search_start(from.minus_ms(1), to)?, time: from };
         let keys = keys.keys_only();
@@ -136,12 +129,12 @@ impl Replay {
         if origin > 0 && origin >= start.before {
             start = Moment { before: origin + 1, time: view.log.record(origin)?.time };
         }
-        let mut replayer = Replayer::across(view, &keys, [start, end], by)?;
+        let mut replayer = Replayer::across(view, &keys, [start, end])?;
         // So is a send that lags the state.
         if replayer.began_owing && !replayer.result.is_false {
             let first = view.log.block_at(start.before - 1)?.positions.start;
             if first < start.before && (origin == 0 || origin < first) {
-                replayer = Replayer::across(view, &keys, [Moment::before(view, first)?, end], by)?;
+                replayer = Replayer::across(view, &keys, [Moment::before(view, first)?, end])?;
             }
         }
         replayer.check_lookups()?;
@@ -160,11 +153,7 @@ impl Replay {
     pub fn offence_in(view: &View, window: &Window) -> Read<Option<Box<Claim>>> {
         let kind = view.cluster.latest_program().table(window.keys.table()).map(|it| it.kind);
         if !matches!(kind, Some(Kind::Input | Kind::Choice)) {
-            // Reading by key only acquits, and takes no page of the keys' neighbours.
-            let is_true =
-                view.cluster.rosters().has_format(view.head.roster_version, Format::Fifth)
-                    && !Self::of_interval_by(view, window, ReadBy::Key)?.is_false;
-            return Ok(if is_true { None } else { Self::of_interval(view, window)?.offence });
+            return Ok(Self::of_interval(view, window)?.offence);
         }
         let end = view.position_after(window.to)?;
         let prefixes = window.keys.covering();
@@ -193,8 +182,6 @@ impl<'a> Replayer<'a> {
             end,
             step: None,
             now: start.before,
-            last_step: None,
-            reads_by: ReadBy::Position,
             followed: Vec::with_capacity(USUAL_TIMELINES),
             by_keys: HashMap::with_capacity_and_hasher(USUAL_TIMELINES, <_>::default()),
             wide: HashMap::default(),
@@ -214,13 +201,8 @@ impl<'a> Replayer<'a> {
         })
     }
 
-    fn across(
-        view: &'a View<'a>,
-        keys: &Pattern,
-        [start, end]: [Moment; 2],
-        reads_by: ReadBy,
-    ) -> Read<Self> {
-        let mut replayer = Self { checks_flushes: true, reads_by, ..Self::new(view, start, end)? };
+    fn across(view: &'a View<'a>, keys: &Pattern, [start, end]: [Moment; 2]) -> Read<Self> {
+        let mut replayer = Self { checks_flushes: true, ..Self::new(view, start, end)? };
         replayer.timeline(keys)?;
         replayer.run_until(end.before)?;
         Ok(replayer)
@@ -353,11 +335,6 @@ impl<'a> Replayer<'a> {
         }
         let change = |&(index, at): &(usize, usize)| self.followed[index].timeline.record(at);
         let ends = changed.iter().map(|it| change(it).position + 1);
-        let last = changed.iter().map(change).max_by_key(|it| it.position);
-        // Only strays can have a step that begins before the last one has ended.
-        self.result.is_false |=
-            self.reads_by == ReadBy::Key && step < self.now && self.last_step.is_some();
-        self.last_step = last.map(|it| (it.position, it.step)).or(self.last_step);
         self.now = ends.fold(self.now.max(step + 1), Position::max);
         self.adopt_rules(self.now)?;
         for (index, at) in changed {
@@ -387,10 +364,8 @@ impl<'a> Replayer<'a> {
 
     /// Whether the last record is part of a flush, or the last of its block.
     fn is_settled(&self, block_end: Position) -> Read<bool> {
-        let (log, last) = (&self.view.log, self.now - 1);
-        let known = self.last_step.filter(|it| it.0 == last).map(|it| Ok(it.1));
-        let step = || known.unwrap_or_else(|| Ok(log.placed(last)?.step));
-        Ok(self.now == block_end || log.is_flush(step()?)?)
+        let log = &self.view.log;
+        Ok(self.now == block_end || log.is_flush(log.placed(self.now - 1)?.step)?)
     }
 
     /// Whether the block has another step that is followed.
@@ -613,13 +588,9 @@ impl<'a> Replayer<'a> {
     /// The end of the last flush before now, if that began at `floor` or later.
     fn last_flush(&self, floor: Position) -> Read<Option<Position>> {
         let (log, mut end) = (&self.view.log, self.now);
-        if end > floor && log.block_at(floor)?.is_filed {
-            let last = log.flushes(floor..end).try_fold(None, |_, flush| flush.map(Some))?;
-            return last.map(|flush| Ok(self.view.step_end(flush)?.min(end))).transpose();
-        }
         while end > floor {
-            let step = log.record(end - 1)?.step.clamp(floor, end - 1);
-            if log.record(step)?.entry == Entry::Flush {
+            let step = log.placed(end - 1)?.step.clamp(floor, end - 1);
+            if log.is_flush(step)? {
                 return Ok(Some(end));
             }
             end = step;
@@ -718,7 +689,7 @@ impl<'a> Replayer<'a> {
 
     fn follow(&mut self, keys: &Pattern) -> Read<usize> {
         let (index, span) = (self.followed.len(), self.span());
-        let mut timeline = Timeline::read(self.view, keys.clone(), &span, self.reads_by)?;
+        let mut timeline = Timeline::read(self.view, keys.clone(), &span)?;
         self.spend(1 + timeline.initial().len() + timeline.changes().len())?;
         if let Some(step) = self.step {
             timeline.advance(step);

@@ -20,14 +20,6 @@ const MAX_SUSPECTED_BLOCKS: usize = 16;
 /// The most index entries that are read again without directories.
 const MAX_UNLISTED: usize = 1 << 14;
 
-/// How the records are read that the index has.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum ReadBy {
-    Position,
-    /// That takes no other page in a filed block, but a liar's records may be strays.
-    Key,
-}
-
 pub(super) struct Timeline {
     pub keys: Pattern,
     /// Those that stood at the start, in key order, and then the changes, in order of position.
@@ -45,7 +37,7 @@ pub(super) struct Timeline {
 }
 
 impl Timeline {
-    pub fn read(view: &View, keys: Pattern, span: &Range<Position>, by: ReadBy) -> Read<Self> {
+    pub fn read(view: &View, keys: Pattern, span: &Range<Position>) -> Read<Self> {
         if span.end == 0 {
             let (records, live) = Default::default();
             return Ok(Self {
@@ -64,7 +56,7 @@ impl Timeline {
         let changes = &changes[listing.changes_before(span.start).min(changes.len())..];
         let (mut records, mut flaw) = (Vec::with_capacity(standing.len() + changes.len()), None);
         let mut keep = |records: &mut Vec<Record>, entry: &Entry, before| {
-            let (version, record) = (&entry.version, listing.record(view, entry, by)?);
+            let (version, record) = (&entry.version, listing.record(view, entry)?);
             let fits = |it: &Event| it.present == version.live && *it.tuple.key() == *version.key;
             match record.entry.event().is_some_and(fits) {
                 true => records.push(record.clone()),

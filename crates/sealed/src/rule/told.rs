@@ -1,7 +1,4 @@
 //! Clause 1, at the sender: what it sent on some keys, and what the receiver acknowledged.
-//!
-//! Records are read under their keys, so a liar's may be strays. What agrees with the receiver's signed batches is
-//! as good as logged, and what does not is settled by reads by position.
 
 use std::ops::Range;
 use std::sync::Arc;

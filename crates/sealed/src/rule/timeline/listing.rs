@@ -10,7 +10,6 @@ use inquest_roster::Position;
 use inquest_rules::Pattern;
 use parking_lot::Mutex;
 
-use super::ReadBy;
 use crate::View;
 use crate::history::all_versions;
 
@@ -32,8 +31,7 @@ pub(super) struct Listing {
 
 pub(super) struct Entry {
     pub version: Version,
-    /// For each way to read it.
-    record: [OnceLock<Box<Record>>; 2],
+    record: OnceLock<Box<Record>>,
 }
 
 /// By keys and span, with the number of their entries.
@@ -91,15 +89,13 @@ impl Listing {
     }
 
     /// One from before the listing may be a snapshot's copy.
-    pub fn record<'e>(&self, view: &View, entry: &'e Entry, by: ReadBy) -> Read<&'e Record> {
-        let Version { ref key, position, .. } = entry.version;
-        let read = || match (by, position < self.from) {
-            (ReadBy::Position, true) => view.log.standing(position, self.from),
-            (ReadBy::Position, false) => view.log.record(position),
-            (ReadBy::Key, true) => view.log.standing_under(key, position, self.from),
-            (ReadBy::Key, false) => view.log.record_under(key, position),
+    pub fn record<'e>(&self, view: &View, entry: &'e Entry) -> Read<&'e Record> {
+        let position = entry.version.position;
+        let read = || match position < self.from {
+            true => view.log.standing(position, self.from),
+            false => view.log.record(position),
         };
-        once(&entry.record[by as usize], || read().map(Box::new)).map(|record| &**record)
+        once(&entry.record, || read().map(Box::new)).map(|record| &**record)
     }
 
     fn read(view: &View, keys: &Pattern, span: Range<Position>) -> Read<Arc<Self>> {
