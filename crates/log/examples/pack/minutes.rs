@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use inquest_log::{Head, LinkKey, Log, Packed, PageSet, Read, Record, Touched};
-use inquest_roster::{NodeId, Time};
+use inquest_log::{Hashed, Head, LinkKey, Log, Packed, PageSet, Parcel, Read, Record, Touched};
+use inquest_roster::{NodeId, Time, decode, encode};
 use inquest_rules::{Cause, Program, STANDARD};
 
 use crate::timed;
@@ -80,20 +80,24 @@ fn history(log: &Log, prefix: &[u8], is_key: bool, span: std::ops::Range<u64>) -
 type Reads<'a> = &'a dyn Fn(&Log, &[u8]) -> Read<()>;
 
 fn report(name: &str, head: &Head, stored: &[Packed], prefixes: &[&[u8]], read: Reads) {
-    let (mut serving, mut checking, mut bytes, mut pages) = (Duration::ZERO, Duration::ZERO, 0, 0);
+    let [mut serving, mut checking, mut packing, mut unpacking] = [Duration::ZERO; 4];
+    let (mut bytes, mut pages) = (0, 0);
     for prefix in prefixes {
         let disk: PageSet = stored.iter().cloned().collect();
         let touched = Touched::new(&disk);
         timed(&mut serving, || read(&Log::new(head, &touched), prefix)).expect("the log is whole");
-        let sent = touched.packed();
-        (bytes, pages) = (bytes + touched.packed_bytes(), pages + sent.len());
-        let check = || read(&Log::new(head, &PageSet::from_iter(sent)), prefix);
+        let listed = Vec::from_iter(touched.pages().iter().map(|page| Hashed::of(page)));
+        let reply = timed(&mut packing, || encode(&Parcel::from_iter(&listed)));
+        (bytes, pages) = (bytes + reply.len(), pages + listed.len());
+        let sent: Parcel = timed(&mut unpacking, || decode(&reply)).expect("it was just encoded");
+        let check = || read(&Log::new(head, &PageSet::from_iter(sent.iter().cloned())), prefix);
         timed(&mut checking, check).expect("the proof is whole");
     }
     let count = prefixes.len().max(1);
-    let [serving, checking] = [serving, checking].map(|it| it.as_micros() as usize / count);
+    let [serving, packing, unpacking, checking] =
+        [serving, packing, unpacking, checking].map(|it| it.as_micros() as usize / count);
     let (bytes, pages) = (bytes / count, pages / count);
     println!(
-        "  {name:26} {bytes:8} bytes in {pages:5} pages; {serving:6} µs to serve, {checking:6} to check"
+        "  {name:26} {bytes:7} bytes in {pages:4} pages; µs to read {serving:5}, pack {packing:5}, unpack {unpacking:4}, check {checking:5}"
     );
 }
