@@ -90,5 +90,5 @@
 ## Filed blocks
 
 - Whole questions were measured only with a narrower check than today's, and on 80 nodes. See the [figures](decisions/filed-blocks.md).
-- Recording is about 0.5 µs an event dearer in `examples/pack`, and was not compared on running nodes. Larger bundles would probably win that back, but the cold form fixes them once format 5 is released.
+- Recording is about 0.5 µs an event dearer in `examples/pack`, and was not compared on running nodes.
 - Proofs without a hunt are mostly 5 to 20% larger, and a whole batch takes about four times the bytes.

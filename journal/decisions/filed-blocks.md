@@ -19,15 +19,23 @@ An index of flushes alone would have saved an eighth. The rest is the tree: a de
 | A map from each topic to its chain, under each head | By estimate 90 bytes an event on a slow node, since each block copies the paths to its topics. |
 | Leaves [by group](records-by-key.patch), in order of position | A lookup of one key scans all of a busy prefix. |
 | **The own run's leaves hold the records** | Chosen. Lookups, merged runs, snapshots and directories stay as they are. |
-| Holding every record to the sequence | By estimate 3 MB for those replays. Only reads that can convict or verify do it. |
-| Filed snapshots too | By count about a tenth fewer pages. Not built: a restart reads copies in order of position. |
+| Filed snapshots too | By count about a tenth fewer pages. Not built. A cause is cited by position alone, so copies would need a sequence as well, and a lookup two descents as now. |
 
-A read by position goes through the sequence, and gives one ordinary log, so no claim changed. Two checks read by key: a sender's account, and the replay behind a fold. Both only acquit. Whatever they doubt is read again by position.
+Every record is read through the sequence. That gives one ordinary log, so no claim changed.
 
-**A narrower check was tried, and taken back.** Behind a fold, each receive is held against the step before it, which takes a leaf of the sequence and one of another topic. We first did that only for a receive that was not sent after
-its peer's last. Review showed that a made-up receive, or an old one repeated, then went unnamed. `hunts.rs` now tests both.
+**Three shortcuts were tried, and taken back,** since each let a lie go unnamed that 0.5.0 named.
 
-Two new lies can still go unnamed by an answer, and are [known issues](../../docs/known-issues.md): a stray that agrees with everything, and a header that leaves out a flush.
+| shortcut | the lie | pages that it saved |
+|---|---|---|
+| Behind a fold, hold a receive against the step before it only if it is out of order | A made-up receive, or an old one repeated | See the table below |
+| Read a sender's account, and the replay behind a fold, by key alone | A *stray* record that agrees with the rules and with all that its node signed | 2.8%, of which commitments 0.4% |
+| List a block's flushes in its header | A header that leaves one out | 0.03% |
+
+The last two were measured with `lab bench cost --cold` on 100 nodes at 6,000 events a second: 4,867 pages a question with both, and 5,005 without. On 24 nodes at the full rate it was 2,873 and 2,964.
+We had guessed 3 MB more for a withdrawal. But the check of receives reads most of those leaves of the sequence anyway, and a flush lies between a change and its send.
+No format can rule out a stray: that two leaves never share a position cannot be seen from one of them.
+
+A witness holds all decoded leaves of a block while it audits that. They now count against the limit on the audit's memory, so a block that is too large is treated as a state that is.
 
 ## Results
 
@@ -60,7 +68,7 @@ A restart reads for 0.59 s where it read for 0.42. None of this was measured on 
 | **6; 28 to 48** | 12.49 | 28% and 15% more | 1.15 |
 | 4; 24 to 48 | not measured | not measured | 1.1, and 10% more CPU than with 8 |
 
-So recording is about 0.5 µs an event dearer, with three witnesses. Larger bundles would probably win that back. They change the cold form's heads, so they need another roster format once this one is released.
+So recording is about 0.5 µs an event dearer, with three witnesses. [Larger bundles](the-cost-of-a-lookup.md#the-size-of-bundles) do not win that back.
 
 ## Wrong guess
 

@@ -15,6 +15,7 @@ mod job;
 mod order;
 mod outlet;
 mod path;
+mod reading;
 mod sample;
 mod serve;
 mod sharing;

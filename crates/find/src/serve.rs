@@ -1,20 +1,17 @@
 //! The other side of a question: which pages to send. An asker runs none of this.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 use std::thread::available_parallelism;
 
-use foldhash::HashMap;
 use inquest_check::{CHECKER, Cluster, Damaged, Frame, LogQuery, Served, Task, View};
-use inquest_log::{Hashed, Head, Page, PageId, PageRef, Pages, Parcel, Read, Unread};
+use inquest_log::{Head, PageId, Pages, Parcel};
 use inquest_roster::{Signed, Signer, Time};
-use itertools::Itertools;
-use parking_lot::Mutex;
 use rayon::ThreadPoolBuilder;
 use serde::{Deserialize, Serialize};
 
 use crate::dense::mostly_read;
 use crate::family::Members;
+use crate::reading::Reading;
 use crate::sample::{SAMPLED_TASKS, run_enough};
 use crate::{Family, Hop};
 
@@ -26,8 +23,6 @@ use crate::{Family, Hop};
 pub const QUERIES: u32 = 6;
 /// A reply stops at the first page past this size. The asker comes back for the rest.
 pub const MAX_REPLY_BYTES: usize = 4 << 20;
-/// A request holds on to so much of the pages that it reads and does not send.
-const MAX_UNSENT_BYTES: usize = 2 << 20;
 /// A request stops at the first level of causes past this many tasks.
 pub const MAX_REQUEST_TASKS: usize = 100_000;
 /// A request gets a core for so many tasks, but at most half of the machine's.
@@ -103,9 +98,8 @@ pub fn serve_until(
     is_enough: &(dyn Fn(usize) -> bool + Sync),
 ) -> Reply {
     let Request { head, frame, tasks, families, hops, have, .. } = request;
-    let bytes = AtomicUsize::new(0);
-    let touched = ToSend { pages, have, bytes: &bytes, listed: Mutex::default() };
-    let [pages, sent] = [pages, &touched].map(|pages| Limited { pages, bytes: &bytes, is_enough });
+    let reading = Reading::new(pages, have, is_enough);
+    let (pages, sent) = (reading.aside(), reading.sent());
     let view = || View::new(cluster, head, &sent);
     let mut tasks = tasks.clone();
     for family in families.iter().take(MAX_FAMILIES) {
@@ -123,22 +117,20 @@ pub fn serve_until(
     let is_dense = size(tasks.iter().filter(|it| !it.only_confirms())) >= SAMPLED_TASKS;
     let mut exits = Vec::new();
     let rehearse = |tasks| exits.extend(frame.rehearse(view(), tasks, MAX_REQUEST_TASKS));
-    on_cores(size(&tasks) / TASKS_PER_CORE, || run_enough(tasks, || bytes.load(Relaxed), rehearse));
+    on_cores(size(&tasks) / TASKS_PER_CORE, || run_enough(tasks, || reading.bytes(), rehearse));
     let exits = exits.iter().take(MAX_EXITS).flat_map(|task| Hop::after(&aside, frame, task));
     let next_hops = exits.flatten().take(MAX_HOPS).collect();
     // A guess leads to no further ones, or wrong ones would multiply.
     let guessed = hops.iter().take(MAX_HOPS).flat_map(|hop| hop.tasks(&aside, frame)).flatten();
     frame.rehearse(view(), guessed.collect(), MAX_GUESSED_TASKS);
     if is_dense {
-        let sent = touched.listed.lock().to_send.iter().map(|it| it.packed().id).collect_vec();
-        let (view, most) = (view(), bytes.load(Relaxed) + MAX_FILLED_BYTES);
+        let sent = reading.ids_to_send();
+        let (view, most) = (view(), reading.bytes() + MAX_FILLED_BYTES);
         let blocks = mostly_read(have.iter().copied().chain(sent));
-        blocks
-            .take_while(|_| bytes.load(Relaxed) < most)
-            .for_each(|it| _ = view.log.visit_block(it));
+        blocks.take_while(|_| reading.bytes() < most).for_each(|it| _ = view.log.visit_block(it));
     }
 
-    let mut pages = Parcel::from_iter(&touched.listed.into_inner().to_send);
+    let mut pages = reading.parcel();
     let listed = Vec::from_iter(pages.hashed().map(|page| (page.id, page.hash)));
     let checker = (request.queries == QUERIES).then_some(CHECKER);
     if checker.is_none() {
@@ -176,60 +168,5 @@ fn window_end(task: &Task) -> Option<Time> {
         Task::Query(LogQuery::ToldInSession(asked)) => Some(asked.window.to),
         Task::Query(LogQuery::Sent { time, .. }) => Some(*time),
         _ => None,
-    }
-}
-
-/// Fails every read once the reply is full, or its caller has had enough.
-struct Limited<'a> {
-    pages: &'a dyn Pages,
-    bytes: &'a AtomicUsize,
-    is_enough: &'a (dyn Fn(usize) -> bool + Sync),
-}
-
-impl Pages for Limited<'_> {
-    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
-        let bytes = self.bytes.load(Relaxed);
-        match bytes > MAX_REPLY_BYTES || (self.is_enough)(bytes) {
-            true => Err(Unread::Missing(*reference)),
-            false => self.pages.page(reference),
-        }
-    }
-}
-
-/// Lists the pages that are read and that the asker lacks, each once.
-struct ToSend<'a> {
-    pages: &'a dyn Pages,
-    have: &'a [PageId],
-    bytes: &'a AtomicUsize,
-    listed: Mutex<Listed>,
-}
-
-#[derive(Default)]
-struct Listed {
-    to_send: Vec<Hashed>,
-    /// Those, and some that the asker has. A long request reads more than the node's cache holds, again and again.
-    held: HashMap<PageRef, Arc<Page>>,
-    unsent_bytes: usize,
-}
-
-impl Pages for ToSend<'_> {
-    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
-        if let Some(page) = self.listed.lock().held.get(reference) {
-            return Ok(page.clone());
-        }
-        let (page, listed) = (self.pages.page(reference)?, &mut *self.listed.lock());
-        let (bytes, is_had) =
-            (page.packed().bytes.len(), self.have.binary_search(&page.id()).is_ok());
-        if is_had && listed.unsent_bytes > MAX_UNSENT_BYTES
-            || listed.held.insert(page.reference(), page.clone()).is_some()
-        {
-            return Ok(page);
-        } else if is_had {
-            listed.unsent_bytes += bytes;
-        } else {
-            self.bytes.fetch_add(bytes, Relaxed);
-            listed.to_send.push(Hashed::of(&page));
-        }
-        Ok(page)
     }
 }

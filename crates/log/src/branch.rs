@@ -33,7 +33,31 @@ pub(crate) fn assemble<'a>(
     out: &'a mut Vec<u8>,
 ) -> &'a [u8] {
     out.clear();
-    out.reserve(8 + 34 * links.len() + separators.len());
+    out.reserve(most_bytes(links.len(), separators));
+    append(links, separators, out);
+    out
+}
+
+/// Of a branch whose children are pieces of one bundle.
+pub(crate) fn most_bytes(children: usize, separators: &[u8]) -> usize {
+    8 + 33 * children + separators.len()
+}
+
+/// Where each child's hash starts in the content of a branch, as far as that decodes.
+pub(crate) fn hash_offsets(content: &[u8]) -> impl Iterator<Item = usize> {
+    let mut input = Input(content.get(1..).unwrap_or_default());
+    (0..input.number().unwrap_or(0).min(MAX_CHILDREN)).map_while(move |_| {
+        input.varint()?;
+        input.take(size_of::<Hash>())?;
+        Some(content.len() - input.0.len() - size_of::<Hash>())
+    })
+}
+
+pub(crate) fn append(
+    links: impl ExactSizeIterator<Item = Link>,
+    separators: &[u8],
+    out: &mut Vec<u8>,
+) {
     out.push(Kind::Branch as u8);
     out.varint(links.len() as u64);
     let mut last = 0;
@@ -43,7 +67,6 @@ pub(crate) fn assemble<'a>(
         out.extend_from_slice(&hash.0);
     }
     out.extend_from_slice(separators);
-    out
 }
 
 /// What a branch says of its children besides their links. They are chunks if they have no spaces.

@@ -19,6 +19,8 @@ use crate::{PageId, branch};
 /// A bundle may have this many pages, and one more for each [`BYTES_PER_PAGE`] of its content.
 const FREE_PAGES: usize = 8;
 const BYTES_PER_PAGE: usize = 32;
+/// Those of a full bundle in a filed block.
+const USUAL_PAGES: usize = 43;
 
 /// The pages of a bundle, each child before its parent, and the top last.
 #[derive(Debug)]
@@ -57,7 +59,9 @@ impl Bundler {
 impl Bundle {
     pub fn decode(id: PageId, content: Bytes) -> Option<Self> {
         let mut input = Input(content.get(1..).filter(|_| id.piece == 0)?);
-        let (mut pages, mut orphans, mut scratch) = (Vec::<Piece>::new(), 0_usize, Vec::new());
+        let mut pages =
+            Vec::<Piece>::with_capacity(USUAL_PAGES.min(FREE_PAGES + content.len() / 128));
+        let (mut orphans, mut scratch) = (0_usize, Vec::new());
         while !input.is_empty() {
             let children = orphans..orphans.checked_add(input.number()?)?;
             let (rest, end) = (input.sized()?, content.len() - input.0.len());
@@ -80,17 +84,19 @@ impl Bundle {
         self.pages[self.pages.len() - 1].link
     }
 
-    /// The link and content of a piece, or of the top for 0.
+    /// The link of a piece, or of the top for 0, and that page as it is packed without compression.
     pub fn page(&self, piece: u8) -> Option<(Link, Vec<u8>)> {
         let at = usize::from(piece).checked_sub(1).unwrap_or(self.pages.len() - 1);
         let Piece { link, children, rest } =
             self.pages.get(at).filter(|p| p.link.piece == piece)?;
-        let (mut content, rest) = (Vec::with_capacity(rest.len() + 1), &self.content[rest.clone()]);
-        match &self.pages[children.clone()] {
-            [] => content.extend_from_slice(rest),
-            children => _ = branch::assemble(children.iter().map(|c| c.link), rest, &mut content),
+        let (children, rest) = (&self.pages[children.clone()], &self.content[rest.clone()]);
+        let mut packed = Vec::with_capacity(1 + branch::most_bytes(children.len(), rest));
+        packed.push(0);
+        match children {
+            [] => packed.extend_from_slice(rest),
+            _ => branch::append(children.iter().map(|c| c.link), rest, &mut packed),
         }
-        Some((*link, content))
+        Some((*link, packed))
     }
 
     /// The content of each leaf, in no particular order.

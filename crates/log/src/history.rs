@@ -65,6 +65,15 @@ impl Fork {
         Some(Self(half()?, half()?)).filter(|_| input.is_empty())
     }
 
+    /// Where each half's hash starts in the content of a fork, as far as that decodes.
+    pub fn hash_offsets(content: &[u8]) -> impl Iterator<Item = usize> {
+        let mut input = Input(content.get(1..).unwrap_or_default());
+        (0..2).map_while(move |_| {
+            input.varint().and(input.varint()).and(input.take(size_of::<Hash>()))?;
+            Some(content.len() - input.0.len() - size_of::<Hash>())
+        })
+    }
+
     /// The subtree that this fork makes, and the content of its page.
     pub fn seal(&self, blocks: u64, level: u32) -> (Subtree, Vec<u8>) {
         let content = content_of(Kind::Fork, self);

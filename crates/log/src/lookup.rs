@@ -151,7 +151,7 @@ impl Log<'_> {
                 next = latest.map_or(from, |latest| latest.max(earliest));
             }
             if next > start {
-                walk.only_last = limit - found.len() == 1;
+                walk.only_last = reach.only_last || limit - found.len() == 1;
                 walk.scan(&block, Part::Own, |row| {
                     found.extend(wanted.contains(&row.position).then(|| Version::of(row)));
                 })?;

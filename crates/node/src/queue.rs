@@ -12,11 +12,13 @@ const SENDER_BYTES: usize = 8 << 20;
 const TOTAL_BYTES: usize = 32 << 20;
 /// What an item costs beyond its bytes.
 const OVERHEAD_BYTES: usize = 256;
+const RANKS: usize = 3;
 
 /// One sender's backlog delays another's item by one turn, and never takes its room.
 pub(crate) struct FairQueue<T> {
     state: Mutex<State<T>>,
-    filled: Condvar,
+    /// One for each rank of waiting thread.
+    filled: [Condvar; RANKS],
 }
 
 struct State<T> {
@@ -37,7 +39,7 @@ impl<T> Default for FairQueue<T> {
     fn default() -> Self {
         let (backlogs, turns) = Default::default();
         let state = State { backlogs, turns, bytes: 0, roused: false, closed: false };
-        Self { state: Mutex::new(state), filled: Condvar::new() }
+        Self { state: Mutex::new(state), filled: Default::default() }
     }
 }
 
@@ -81,11 +83,16 @@ impl<T> FairQueue<T> {
     /// Sleeps until there is an item, the queue is roused or `deadline` comes. Returns whether the
     /// queue is still open.
     pub fn wait(&self, deadline: Option<Instant>) -> bool {
-        let mut state = self.state.lock();
+        self.wait_in_rank(0, deadline)
+    }
+
+    /// The same, but an item wakes this thread only if none of a lower rank is waiting.
+    pub fn wait_in_rank(&self, rank: usize, deadline: Option<Instant>) -> bool {
+        let (mut state, filled) = (self.state.lock(), &self.filled[rank.min(RANKS - 1)]);
         let idle = |state: &mut State<T>| state.turns.is_empty() && !state.roused && !state.closed;
         match deadline {
-            Some(deadline) => drop(self.filled.wait_while_until(&mut state, idle, deadline)),
-            None => self.filled.wait_while(&mut state, idle),
+            Some(deadline) => drop(filled.wait_while_until(&mut state, idle, deadline)),
+            None => filled.wait_while(&mut state, idle),
         }
         state.roused = false;
         !state.closed
@@ -94,12 +101,16 @@ impl<T> FairQueue<T> {
     /// Ends a wait, because there is work elsewhere.
     pub fn rouse(&self) {
         self.state.lock().roused = true;
-        self.filled.notify_one();
+        self.wake_one();
     }
 
     pub fn close(&self) {
         self.state.lock().closed = true;
-        self.filled.notify_all();
+        self.filled.iter().for_each(|it| _ = it.notify_all());
+    }
+
+    fn wake_one(&self) {
+        self.filled.iter().any(Condvar::notify_one);
     }
 
     fn append(
@@ -118,7 +129,7 @@ impl<T> FairQueue<T> {
         backlog.bytes += bytes;
         state.bytes += bytes;
         drop(state);
-        self.filled.notify_one();
+        self.wake_one();
     }
 }
 
@@ -132,6 +143,31 @@ mod tests {
         while queue.push(1, 1000, "flood").is_ok() {}
         queue.push(2, 1000, "vote").unwrap();
         assert_eq!([queue.pop(), queue.pop()], [Some("flood"), Some("vote")]);
+    }
+
+    #[test]
+    fn an_item_wakes_the_waiting_thread_of_the_lowest_rank() {
+        let (queue, woken) = (&FairQueue::default(), &Mutex::new(Vec::new()));
+        std::thread::scope(|scope| {
+            for rank in [2, 0, 1] {
+                let (started, has_started) = std::sync::mpsc::channel();
+                scope.spawn(move || {
+                    // It holds the lock until it sleeps.
+                    let mut state = queue.state.lock();
+                    started.send(()).unwrap();
+                    queue.filled[rank].wait(&mut state);
+                    woken.lock().push(rank);
+                });
+                has_started.recv().unwrap();
+            }
+            for count in 1..=3 {
+                queue.push_own(());
+                while woken.lock().len() < count {
+                    std::thread::yield_now();
+                }
+            }
+        });
+        assert_eq!(*woken.lock(), [0, 1, 2]);
     }
 
     #[test]

@@ -19,7 +19,8 @@ const MAX_THREADS: usize = 5;
 const MAX_PATIENT_THREADS: usize = 2;
 /// How long a helper stays without work.
 const LINGER: Duration = Duration::from_secs(30);
-/// All but two threads give way to the recorder when cores are short, though not so far as to starve.
+/// All but so many threads give way to the recorder when cores are short, though not so far as to starve.
+const PROMPT_THREADS: usize = 2;
 const NICENESS: i32 = 5;
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
@@ -58,7 +59,8 @@ pub(crate) fn serve(handler: RequestHandler, seam: Arc<dyn Serving>) {
 }
 
 /// One thread waits for calls. Whoever takes a call leaves another waiting, so that a short request
-/// runs beside a long one and not after it.
+/// runs beside a long one and not after it. A call goes to the oldest thread that is free, whose memory is warm
+/// and whose priority is not lowered.
 struct WorkerPool<'a> {
     handler: &'a RequestHandler,
     seam: &'a Arc<dyn Serving>,
@@ -86,13 +88,14 @@ impl<'a> WorkerPool<'a> {
         let Ok(others) = self.threads.fetch_update(Relaxed, Relaxed, one_more) else { return };
         self.idle.fetch_add(1, Relaxed);
         let dismiss = || (self.idle.fetch_sub(1, Relaxed), self.threads.fetch_sub(1, Relaxed));
-        let niceness = (self.patient.is_none() || others >= 2).then_some(NICENESS);
+        let niceness = (self.patient.is_none() || others >= PROMPT_THREADS).then_some(NICENESS);
         let hired = thread::Builder::new().name("serving".into()).spawn_scoped(scope, move || {
             // On Linux a priority belongs to one thread.
             if let Some(niceness) = niceness.filter(|_| cfg!(target_os = "linux")) {
                 let _ = rustix::process::setpriority_process(None, niceness);
             }
-            self.work(scope, linger);
+            // To start one again would delay a call.
+            self.work(scope, others, linger.filter(|_| niceness.is_some()));
             dismiss();
         });
         if let Err(error) = hired {
@@ -101,11 +104,11 @@ impl<'a> WorkerPool<'a> {
         }
     }
 
-    fn work<'s>(&'s self, scope: &'s Scope<'s, '_>, linger: Option<Duration>) {
+    fn work<'s>(&'s self, scope: &'s Scope<'s, '_>, rank: usize, linger: Option<Duration>) {
         // The checker's parallel loops run right here, so that a request takes one core.
         let _alone = rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build();
         let mut leave = linger.map(|linger| Instant::now() + linger);
-        while self.calls.wait(leave) {
+        while self.calls.wait_in_rank(rank, leave) {
             match self.calls.pop() {
                 Some(call) if call.responder.is_abandoned() => {}
                 Some(call) => {

@@ -8,18 +8,21 @@ use foldhash::HashMap;
 use inquest_roster::Hash;
 
 use super::{Parcel, SHARED_BYTES, read_id, write_id};
+use crate::history::Fork;
 use crate::page::{Kind, hash_of};
 use crate::wire::{Input, Put};
-use crate::{Hashed, Packed};
+use crate::{Hashed, Packed, branch};
 
 const HASH_BYTES: usize = size_of::<Hash>();
 /// A root has no more peaks, and any other page fewer children.
 const MAX_LINKS: usize = 65;
+const USUAL_BYTES: usize = 320;
 
 /// The pages so far that no link leads to.
 struct Unlinked {
-    places: HashMap<Hash, usize>,
-    /// A bit for the first two bytes of each hash, which rules out nearly every other run of bytes.
+    /// By the first bytes of each hash.
+    places: HashMap<u64, (Hash, usize)>,
+    /// A bit for the start of each hash, which rules out nearly every other run of bytes.
     starts: Vec<u64>,
 }
 
@@ -38,20 +41,26 @@ pub(super) fn write(parcel: &Parcel) -> Vec<u8> {
     let mut out = Vec::with_capacity(parcel.iter().map(|page| page.bytes.len() + 8).sum());
     let (mut unlinked, mut block, mut links) = (Unlinked::new(parcel.len()), 0, Vec::new());
     for (place, (page, hash)) in parcel.iter().zip(&parcel.hashes).enumerate() {
-        let (mut rest, mut at) = (&page.bytes[..], 0);
-        let has_children = page.plain().is_some_and(|content| !Kind::is_leaf(content[0]));
-        while has_children
-            && links.len() < MAX_LINKS
-            && let Some(bytes) = rest[at..].first_chunk()
-        {
-            match unlinked.take(bytes) {
-                Some(child) => {
-                    links.push((&rest[..at], place - child));
-                    (rest, at) = (&rest[at + HASH_BYTES..], 0);
-                }
-                None => at += 1,
+        let mut taken = 0;
+        let mut link = |at: usize| {
+            let bytes = page.bytes.get(at..).and_then(<[u8]>::first_chunk);
+            let bytes = bytes.filter(|_| at >= taken && links.len() < MAX_LINKS);
+            if let Some(child) = bytes.and_then(|bytes| unlinked.take(bytes)) {
+                links.push((&page.bytes[taken..at], place - child));
+                taken = at + HASH_BYTES;
             }
+        };
+        match page.plain().filter(|content| !Kind::is_leaf(content[0])) {
+            Some(content) if content[0] == Kind::Branch as u8 => {
+                branch::hash_offsets(content).for_each(|at| link(1 + at));
+            }
+            Some(content) if content[0] == Kind::Fork as u8 => {
+                Fork::hash_offsets(content).for_each(|at| link(1 + at));
+            }
+            Some(content) => (1..content.len()).for_each(link),
+            None => {}
         }
+        let rest = &page.bytes[taken..];
         write_id(page.id, &mut block, &mut out);
         out.varint(links.len() as u64);
         for (before, back) in links.drain(..) {
@@ -67,7 +76,11 @@ pub(super) fn write(parcel: &Parcel) -> Vec<u8> {
 /// No two links lead to one page, so the pages grow by at most a hash each.
 pub(super) fn read(mut input: Input, most: usize) -> Option<Parcel> {
     let (mut parcel, mut block, mut is_linked) = (Parcel::default(), 0, Vec::new());
-    let (mut bytes, mut shared) = (Vec::new(), BytesMut::new());
+    let (mut bytes, mut shared) = (Vec::with_capacity(USUAL_BYTES), BytesMut::new());
+    let likely = most.min(input.0.len() / (USUAL_BYTES / 2));
+    parcel.pages.reserve(likely);
+    parcel.hashes.reserve(likely);
+    is_linked.reserve(likely);
     while !input.is_empty() && parcel.len() < most {
         let id = read_id(&mut input, &mut block)?;
         bytes.clear();
@@ -94,24 +107,25 @@ pub(super) fn read(mut input: Input, most: usize) -> Option<Parcel> {
 impl Unlinked {
     fn new(pages: usize) -> Self {
         let places = HashMap::with_capacity_and_hasher(pages.min(64), <_>::default());
-        Self { places, starts: vec![0; (1 << 16) / 64] }
+        Self { places, starts: vec![0; pages.next_power_of_two().min(1 << 10)] }
     }
 
     fn add(&mut self, hash: Hash, place: usize) {
-        let (word, bit) = Self::start_of(&hash.0);
+        let (start, word, bit) = self.start_of(&hash.0);
         self.starts[word] |= bit;
-        self.places.insert(hash, place);
+        self.places.insert(start, (hash, place));
     }
 
     #[inline]
     fn take(&mut self, bytes: &[u8; HASH_BYTES]) -> Option<usize> {
-        let (word, bit) = Self::start_of(bytes);
-        if self.starts[word] & bit == 0 { None } else { self.places.remove(&Hash(*bytes)) }
+        let (start, word, bit) = self.start_of(bytes);
+        (self.starts[word] & bit != 0).then_some(())?;
+        self.places.remove(&start).filter(|(hash, _)| hash.0 == *bytes).map(|(_, place)| place)
     }
 
     #[inline]
-    fn start_of(bytes: &[u8; HASH_BYTES]) -> (usize, u64) {
-        let start = usize::from(u16::from_le_bytes([bytes[0], bytes[1]]));
-        (start / 64, 1 << (start % 64))
+    fn start_of(&self, bytes: &[u8; HASH_BYTES]) -> (u64, usize, u64) {
+        let start = u64::from_le_bytes(bytes.as_chunks().0[0]);
+        (start, (start / 64) as usize & (self.starts.len() - 1), 1 << (start % 64))
     }
 }

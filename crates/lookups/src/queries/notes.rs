@@ -25,6 +25,9 @@ pub struct NodeNotes {
     pub unsearched: Option<Time>,
 }
 
+/// The links that are down, each with the position from which it may have a batch again.
+type Down = BTreeMap<Key, Position>;
+
 struct Search<'a> {
     view: &'a View<'a>,
     /// The positions after `since` and up to `from`.
@@ -93,54 +96,62 @@ impl Search<'_> {
         let tables = self.view.program_at_time(query.to)?.joined_with(tables);
         let last = log.changes_within(&links, self.earlier.clone(), MAX_VERSIONS, LAST_OF_EACH)?;
         self.cut_at = self.cut_at.max(last.cut_at);
-        let mut down = BTreeSet::new();
-        self.links(last.versions.iter().rev().unique_by(|it| &it.key), &tables, &mut down)?;
+        let mut down = Down::new();
+        for last in last.versions.iter().rev().unique_by(|it| &it.key).filter(|it| !it.live) {
+            self.reset(last, &tables, &mut down)?;
+        }
         let resets = log.resets(None, self.period.clone(), MAX_VERSIONS)?;
-        let (mut rest, mut listed) = (self.period.clone(), 0);
-        while !rest.is_empty() {
-            // While no link is down, no batch before the next reset matters.
-            if down.is_empty() {
-                let next = resets.get(resets.partition_point(|it| it.position < rest.start));
-                let Some(next) = next else { break };
-                rest.start = next.position;
+        if resets.len() >= MAX_VERSIONS {
+            return Err(Unread::TooLarge);
+        }
+        for reset in &resets {
+            if let Some(since) = down.remove(&reset.key)
+                && !self.reopening(&reset.key, since..reset.position)?
+            {
+                down.insert(reset.key.clone(), reset.position + 1);
             }
-            let end = log.block_at(rest.start)?.positions.end.min(rest.end);
-            let later = log.changes(&links, rest.start..end, MAX_VERSIONS)?;
-            listed += later.len();
-            if listed.max(resets.len()) >= MAX_VERSIONS {
-                return Err(Unread::TooLarge);
-            }
-            self.links(&later, &tables, &mut down)?;
-            rest.start = end;
+            self.reset(reset, &tables, &mut down)?;
+        }
+        down.iter()
+            .try_for_each(|(link, &since)| self.reopening(link, since..self.period.end).map(drop))
+    }
+
+    /// Notes a reset if it takes beliefs of `tables`. Its link is then down.
+    fn reset(&mut self, reset: &Version, tables: &BTreeSet<TableId>, down: &mut Down) -> Read<()> {
+        let log = &self.view.log;
+        let record = log.record(reset.position)?;
+        if let Entry::Reset { peer, reason } = record.entry
+            && log.reset_takes(record.position, |it| tables.contains(&it))?
+        {
+            down.insert(reset.key.clone(), self.period.start.max(reset.position + 1));
+            self.add(&record, Note::Reset { peer, reason });
         }
         Ok(())
     }
 
-    /// Notes the resets that take beliefs of `tables`, and the first batch on each link that is `down`.
-    fn links<'v>(
-        &mut self,
-        versions: impl IntoIterator<Item = &'v Version>,
-        tables: &BTreeSet<TableId>,
-        down: &mut BTreeSet<Key>,
-    ) -> Read<()> {
+    /// Notes the first batch on a link in a span that has no reset of it. False if there is none. It bisects,
+    /// since a list would take a page for every few batches after that.
+    fn reopening(&mut self, link: &[u8], span: Range<Position>) -> Read<bool> {
         let log = &self.view.log;
-        for version in versions {
-            if version.live && !down.remove(&version.key) {
-                continue;
-            }
-            let record = log.record(version.position)?;
-            match record.entry {
-                Entry::Batch(ref batch) => self.add(&record, Note::Opened { peer: batch.signer }),
-                Entry::Reset { peer, reason }
-                    if log.reset_takes(record.position, |it| tables.contains(&it))? =>
-                {
-                    down.insert(version.key.clone());
-                    self.add(&record, Note::Reset { peer, reason });
-                }
-                _ => {}
+        let Some(mut first) = log.last_change(link, span.end, span.start)? else {
+            return Ok(false);
+        };
+        let mut none_before = span.start;
+        while none_before < first.position {
+            let middle = none_before.midpoint(first.position) + 1;
+            match log
+                .last_change(link, middle, none_before)?
+                .filter(|it| it.position < first.position)
+            {
+                Some(earlier) => first = earlier,
+                None => none_before = middle,
             }
         }
-        Ok(())
+        let record = log.record(first.position)?;
+        if let Entry::Batch(batch) = &record.entry {
+            self.add(&record, Note::Opened { peer: batch.signer });
+        }
+        Ok(true)
     }
 
     fn add(&mut self, &Record { position, time, .. }: &Record, what: Note) {
