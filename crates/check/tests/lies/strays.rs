@@ -115,7 +115,6 @@ fn a_stray_send_that_its_receiver_has_names_its_sender() {
         stage.put(0, ORIGIN);
         stage.settle();
     });
-    stage.wait(7);
     // That offer loses again, so its sender's log is read only to confirm it.
     stage.put(2, "link(r-0, 2)");
     stage.put(2, "link(r-1, 9)");

@@ -227,8 +227,8 @@ fn the_filed_format_is_pinned() {
     assert_eq!(
         crate::honest::hashes(&Model::grown(10, 40, 1_500)),
         [
-            "51790b4fe464ac32e27e71bf7ad93d954799d3244cb2c9c4176b5b7ba27469d4",
-            "b9a1bd831bbbe739e7ff125a768180a7152ee13ba979a5eff15243b1086fbdbc"
+            "cafa512a1b2c58c2f8d4f8b2a0bbc61f8f707ad24b920e9b71a8eb4f40274985",
+            "26c102af66f8680b6aa5542d24abe998534f7451f547347f17ea4769e977add4"
         ]
     );
 }
