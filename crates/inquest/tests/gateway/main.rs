@@ -10,11 +10,12 @@ mod relay;
 mod slow_clients;
 mod typing;
 
-use common::{Cluster, inquest};
+use common::{Cluster, eventually, inquest};
 use http::{Gateway, replaying, replaying_cut};
+use inquest_check::Answer;
 use inquest_net::{Dir, read_key};
 use inquest_query::{Query, Verb};
-use inquest_roster::SecretKey;
+use inquest_roster::{SecretKey, Time};
 use rustix::process::Signal;
 
 const ROUTE: &str = "route(10.1.0.0/16)";
@@ -239,4 +240,32 @@ fn a_bystander_that_hides_its_log_leaves_a_job_complete_by_every_way() {
         assert_eq!(cluster.run(&through).ok().answer().digest, direct.digest);
         cluster.run(&["check", &saved]).ok();
     }
+}
+
+#[test]
+fn an_incident_stays_under_its_first_seal_unless_a_change_has_followed_the_window() {
+    let (cluster, at) = routed();
+    let gateway = Gateway::start(&cluster, &[]);
+    let why_not = |prefix: &str| -> Answer {
+        let path = format!("/api/why-not?node=r-3&tuple=route({prefix})&at={at}");
+        serde_json::from_value(gateway.get(&path).json()).unwrap()
+    };
+    let await_horizon = |time: Time| {
+        let path = format!("/api/get?node=r-3&tuple={ROUTE}&at={time}");
+        eventually(|| gateway.get(&path).json()["digest"].as_str().map(drop).ok_or(path.clone()));
+    };
+    let (asked, [stays, comes]) = (Time::parse(&at).unwrap(), ["10.2.0.0/16", "10.3.0.0/16"]);
+    await_horizon(asked.plus_ms(5_000));
+    let first = [stays, comes].map(why_not);
+    assert!(first.iter().all(|it| it.complete && it.nearest.is_empty()));
+
+    cluster.write("put", "r-0", &format!("originate({comes})"));
+    let route = format!("route({comes}, r-2, 3, [r-3, r-2, r-1, r-0])");
+    cluster.await_tuples("r-3", &format!("route({comes})"), &[&route]);
+    let horizon = Time::parse(&first[0].seal.horizon).unwrap();
+    await_horizon(horizon.plus_ms(horizon.ms_since(asked) + 3_000));
+    let second = [stays, comes].map(why_not);
+    assert_eq!((&second[0].seal, &second[0].nearest), (&first[0].seal, &Vec::new()));
+    assert!(second[1].seal.height > first[1].seal.height);
+    assert_eq!((&second[1].digest, &second[1].nearest[0].tuple), (&first[1].digest, &route));
 }
