@@ -128,6 +128,9 @@ pub enum Request {
     Mark,
     /// Pages of the log of the fleet's notes, which a notary has. Gives [`Response::FleetNotes`].
     FleetNotes(inquest_log::notes::fleet::FleetRequest),
+    /// Gives [`Response::Sealing`] without `seen`, `started_with` and `shown`. Each has a quorum's signatures, which
+    /// in a large fleet take 20 kB.
+    BriefSealing,
 }
 
 impl Request {
@@ -149,6 +152,7 @@ impl Request {
             | Self::Seen { .. }
             | Self::Rollbacks
             | Self::Sealing
+            | Self::BriefSealing
             | Self::Notes(_) => true,
             Self::Write { .. }
             | Self::Accuse(_)

@@ -140,9 +140,12 @@ impl RequestHandler {
                     sealing.rollbacks.iter().map(|it| [(*it.lost).clone(), (*it.later).clone()]);
                 Response::Rollbacks(pairs.collect())
             }),
-            Request::Sealing => {
+            Request::Sealing | Request::BriefSealing => {
                 let lacks_sealed_log = board.status.borrow().lacks_sealed_log;
-                self.with_sealing(|it| {
+                self.with_sealing(|mut it| {
+                    if matches!(request, Request::BriefSealing) {
+                        (it.seen, it.started_with, it.shown) = (None, None, None);
+                    }
                     Response::Sealing(Box::new(Sealing { ledger: None, lacks_sealed_log, ..it }))
                 })
             }

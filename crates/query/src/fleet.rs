@@ -149,13 +149,14 @@ impl Asker {
             let asked = tokio::join!(self.unserved(&seal), self.seen_after(Some(&seal)));
             Ok::<_, AskError>((asked, seal))
         };
-        let (sealed, (offered, faults_complete), reports, retired, rollbacks) = tokio::join!(
+        let (sealed, (offered, faults_complete), mut reports, retired, rollbacks) = tokio::join!(
             sealed,
             self.offered_evidence(),
             self.own_reports(),
             self.sealing_at_retired(),
             self.rollbacks()
         );
+        self.add_seen_seals(&mut reports).await;
         let cluster = self.cluster();
         let roster = cluster.roster();
         // A retired node has no vote to withhold.

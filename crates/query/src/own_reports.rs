@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use inquest_net::{CallError, Refusal, Request, Response};
 use inquest_roster::{NodeId, Time};
-use inquest_seal::Sealing;
+use inquest_seal::{Halt, Sealing};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Asker;
-use crate::rollbacks::sealing_at;
+use crate::rollbacks::{brief_sealing_at, sealing_at};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How long each further reply is waited for, once most nodes have given one.
@@ -51,6 +51,26 @@ impl Asker {
         reports
     }
 
+    /// Adds the seals that notaries have seen, if those show whether another that awaits a table is only behind.
+    pub(crate) async fn add_seen_seals(&self, reports: &mut BTreeMap<NodeId, OwnReport>) {
+        let awaits = |it: &OwnReport| matches!(it.sealing.halt, Some(Halt::AwaitsTable { .. }));
+        if self.has_fresh_seal() || !reports.values().any(awaits) {
+            return;
+        }
+        let cluster = self.cluster();
+        let mut calls = Vec::new();
+        for (&node, report) in reports.iter_mut() {
+            if !cluster.rosters().duties().is_notary(node) {
+                continue;
+            }
+            let sealing = timeout(PATIENCE, sealing_at(self.client(), node));
+            calls.push(
+                sealing.map(|it| report.sealing.seen = it.ok().flatten().and_then(|it| it.seen)),
+            );
+        }
+        join_all(calls).await;
+    }
+
     /// A retired node that still runs may have the only disk that has survived a rollback.
     pub(crate) async fn sealing_at_retired(&self) -> Vec<(NodeId, Sealing)> {
         let cluster = self.cluster();
@@ -60,7 +80,10 @@ impl Asker {
             .map(|(node, _)| node)
             .filter(|&it| cluster.roster().is_retired(it));
         let ask = async |node| {
-            Some((node, timeout(RETIRED_PATIENCE, sealing_at(self.client(), node)).await.ok()??))
+            Some((
+                node,
+                timeout(RETIRED_PATIENCE, brief_sealing_at(self.client(), node)).await.ok()??,
+            ))
         };
         join_all(retired.map(ask)).await.into_iter().flatten().collect()
     }
@@ -70,7 +93,7 @@ impl Asker {
         let status = async { (self.client().call(node, &Request::Status).await, Time::now()) };
         let ((status, replied), sealing, obstacle, notary_fault) = tokio::join!(
             status,
-            sealing_at(self.client(), node),
+            brief_sealing_at(self.client(), node),
             self.obstacle(node),
             self.notary_fault(node)
         );

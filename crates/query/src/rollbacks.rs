@@ -35,6 +35,17 @@ impl Testimony {
     }
 }
 
+/// See [`Request::BriefSealing`]. A node of release 0.5.0 or earlier gives the whole.
+pub(crate) async fn brief_sealing_at(client: &Client, node: NodeId) -> Option<Sealing> {
+    match client.call(node, &Request::BriefSealing).await {
+        Ok(Response::Sealing(sealing)) => Some(*sealing),
+        Err(CallError::Refused(why)) if why == Refusal::unreadable() => {
+            sealing_at(client, node).await
+        }
+        _ => None,
+    }
+}
+
 /// None if the node does not say. Release 0.3.0 cannot read the request, and never halts.
 pub(crate) async fn sealing_at(client: &Client, node: NodeId) -> Option<Sealing> {
     match client.call(node, &Request::Sealing).await {

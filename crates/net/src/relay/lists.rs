@@ -32,7 +32,7 @@ impl List {
     pub fn asked_by(request: &Request, node: NodeId) -> Option<Self> {
         match request {
             Request::Liars => Some(Self::Liars(node)),
-            Request::Sealing => Some(Self::Sealing(node)),
+            Request::BriefSealing => Some(Self::Sealing(node)),
             _ => None,
         }
     }

@@ -52,6 +52,9 @@ impl Script {
                 Response::LogTime(self.seen.as_ref().map_or(Time(u64::MAX), |it| it.header.time))
             }
             (Request::Status, _) => Response::Status(Box::default()),
+            (Request::BriefSealing, _) => {
+                Response::Sealing(Sealing { halt: self.halt.clone(), ..Sealing::default() }.into())
+            }
             (Request::Sealing, _) => {
                 let seen = self.seal.as_ref().map(|it| it.excerpt(NodeId(0)).into());
                 Response::Sealing(

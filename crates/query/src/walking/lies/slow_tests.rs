@@ -32,6 +32,8 @@ struct Manner {
 struct Notary {
     manner: Manner,
     loss: Evidence,
+    /// Release 0.5.0 cannot be.
+    is_brief: bool,
     sealing: Sealing,
     has_listed: Arc<AtomicBool>,
     /// For its proofs of rollbacks, before it had given a list.
@@ -43,7 +45,7 @@ impl Notary {
         let owner = Signer::new(key(0), rosters, NodeId(0), Incarnation([1; 8]));
         let loss = Evidence::LostSpan(owner.sign(LostSpan { from: Time(1), until: Time(2) }));
         let (sealing, has_listed, was_asked_early) = Default::default();
-        Self { manner, loss, sealing, has_listed, was_asked_early }
+        Self { manner, loss, is_brief: true, sealing, has_listed, was_asked_early }
     }
 
     fn call(&self, call: Call) {
@@ -52,8 +54,15 @@ impl Notary {
             Ok(Request::Liars) => {
                 (*to_list, Response::Liars(Vec::from_iter(has_loss.then_some((NodeId(0), 1)))))
             }
-            Ok(Request::Sealing) if *is_old => (PROMPT, Response::Refused(Refusal::unreadable())),
-            Ok(Request::Sealing) => (PROMPT, Response::Sealing(self.sealing.clone().into())),
+            Ok(Request::Sealing | Request::BriefSealing) if *is_old => {
+                (PROMPT, Response::Refused(Refusal::unreadable()))
+            }
+            Ok(Request::BriefSealing) if !self.is_brief => {
+                (PROMPT, Response::Refused(Refusal::unreadable()))
+            }
+            Ok(Request::Sealing | Request::BriefSealing) => {
+                (PROMPT, Response::Sealing(self.sealing.clone().into()))
+            }
             Ok(Request::Rollbacks) => {
                 self.was_asked_early.fetch_or(!self.has_listed.load(SeqCst), SeqCst);
                 (PROMPT, Response::Rollbacks(Vec::new()))
@@ -120,8 +129,11 @@ async fn members(
     let seal = |time| Seal::signed_by(&signers, &rosters, 1, Time(time), rows.clone());
     let conflict = Conflict([8, 9].map(|time| Arc::new(seal(time).excerpt(NodeId(0)))));
     for (number, (listener, manner)) in listeners.into_iter().zip(manners).enumerate() {
-        let notary =
-            Notary { sealing: sealing(number, &conflict), ..Notary::new(manner, &rosters) };
+        let notary = Notary {
+            sealing: sealing(number, &conflict),
+            is_brief: number % 2 == 0,
+            ..Notary::new(manner, &rosters)
+        };
         serve(number, &rosters, listener, move |call| notary.call(call));
     }
     let (seal, walker) = (
