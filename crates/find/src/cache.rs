@@ -15,6 +15,11 @@ pub trait Cache: Send + Sync {
 
     fn keep_pages(&self, log: NodeId, pages: Arc<PageList>);
 
+    /// The ids of up to so many of a log's pages, the highest, in order.
+    fn latest_ids(&self, _log: NodeId, _most: usize) -> Vec<PageId> {
+        Vec::new()
+    }
+
     /// False if it was asked the same lately.
     fn is_new(&self, what: Hash) -> bool;
 
@@ -44,6 +49,10 @@ impl Cache for Surviving {
 
     fn keep_pages(&self, log: NodeId, pages: Arc<PageList>) {
         self.0.keep_pages(log, pages);
+    }
+
+    fn latest_ids(&self, log: NodeId, most: usize) -> Vec<PageId> {
+        self.0.latest_ids(log, most)
     }
 
     fn is_new(&self, what: Hash) -> bool {

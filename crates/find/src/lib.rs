@@ -11,6 +11,7 @@ mod count;
 mod dense;
 mod family;
 mod fetched;
+mod have;
 mod job;
 mod order;
 mod outlet;

@@ -50,6 +50,7 @@ pub struct Request {
     /// Sends of this log, likewise.
     pub hops: Vec<Hop>,
     /// Pages that the asker has, in order.
+    #[serde(with = "crate::have")]
     pub have: Vec<PageId>,
     /// The asker's [`QUERIES`], or 0 if every release encodes and reads these tasks alike.
     pub queries: u32,

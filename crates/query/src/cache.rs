@@ -63,6 +63,10 @@ impl inquest_find::Cache for Shared {
         self.pages.keep(log, pages);
     }
 
+    fn latest_ids(&self, log: NodeId, most: usize) -> Vec<PageId> {
+        self.pages.latest_ids(log, most)
+    }
+
     fn is_new(&self, what: Hash) -> bool {
         self.seen.get(&what).is_none().then(|| self.seen.insert(what, ())).is_some()
     }

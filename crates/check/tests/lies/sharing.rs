@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use inquest_check::seal::{LossKind, SealedLoss};
 use inquest_check::{Answer, Basis, Cluster, Subject, Task};
 use inquest_find::{Cache, Kept, PageList, Progress, serve};
-use inquest_log::{Hashed, Page, PageId};
+use inquest_log::{Hashed, Packed, Page, PageId};
 use inquest_roster::{Hash, NodeId, Time};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -124,6 +124,13 @@ impl Cache for PagesOnly {
         self.0.lock().unwrap().extend(pages.iter().map(|it| ((log, it.packed().id), it.clone())));
     }
 
+    fn latest_ids(&self, log: NodeId, _: usize) -> Vec<PageId> {
+        let pages = self.0.lock().unwrap();
+        let mut ids = Vec::from_iter(pages.keys().filter(|it| it.0 == log).map(|it| it.1));
+        ids.sort();
+        ids
+    }
+
     fn is_new(&self, what: Hash) -> bool {
         self.1.lock().unwrap().insert(what)
     }
@@ -133,6 +140,42 @@ impl Cache for PagesOnly {
     }
 
     fn keep(&self, _: Basis, _: Task, _: Kept, _: usize) {}
+}
+
+/// Only owners serve, so a wrong name that counted against one would leave a gap.
+#[test]
+fn cached_pages_are_not_sent_again_and_other_pages_under_their_ids_cost_no_answer() {
+    let stage = random_run(&mut ChaCha8Rng::seed_from_u64(1));
+    let ask = |cache: &Arc<PagesOnly>| {
+        let subject = Subject::Why { node: id(3), pattern: stage.pattern(ROUTE), change: None };
+        let (mut walk, mut sent) =
+            (stage.start(stage.question(subject)).with_cache(cache.clone()), 0);
+        let verdict = walk.run(|source, request| {
+            let node =
+                Some(&stage.nodes[source.index()]).filter(|_| source == request.head.signer)?;
+            let reply = serve(&stage.cluster, &node.signer, &node.pages, request);
+            sent += reply.pages.len();
+            Some(reply)
+        });
+        assert!(verdict.answer.is_clean());
+        assert_eq!(
+            walk.proof().check(&stage.cluster).unwrap().answer.digest,
+            verdict.answer.digest
+        );
+        (verdict.answer.digest, sent)
+    };
+    let cache = Arc::default();
+    let (digest, all) = ask(&cache);
+
+    let top = |log: NodeId| stage.head(log.index()).body.root_page().unwrap().id;
+    let tops = cache.0.lock().unwrap().extract_if(|&(log, id), _| id == top(log)).count();
+    let (again, sent) = ask(&cache);
+    assert!(again == digest && (tops..all / 4).contains(&sent), "{sent} of {all}");
+
+    for page in cache.0.lock().unwrap().values_mut() {
+        *page = Hashed::of(&Page::unpack(&Packed::new(page.packed().id, &[4, 1])).unwrap());
+    }
+    assert_eq!(ask(&cache).0, digest);
 }
 
 /// A node of another release sends whole blocks, and is not asked again if they were of no use.

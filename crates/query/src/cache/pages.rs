@@ -18,19 +18,25 @@ const EXPECTED_LISTS: usize = 1 << 9;
 /// About the memory that a page takes beside its bytes.
 const ENTRY_BYTES: usize = 192;
 
-/// For each id, the latest list that has it, and the place there.
-type Index = Mutex<HashMap<PageId, (Weak<PageList>, usize)>>;
+/// One log's pages.
+#[derive(Default)]
+struct Index {
+    /// For each id, the latest list that has it, and the place there.
+    places: HashMap<PageId, (Weak<PageList>, usize)>,
+    /// The same ids, nearly in order, unless one has been evicted since they were last asked for.
+    ids: Option<Vec<PageId>>,
+}
 
 pub(super) struct PageCache {
     /// By address.
     lists: Cache<usize, Arc<Indexed>, ByMemory>,
-    indexes: RwLock<HashMap<NodeId, Arc<Index>>>,
+    indexes: RwLock<HashMap<NodeId, Arc<Mutex<Index>>>>,
 }
 
 /// A list that leaves its index when it is evicted.
 struct Indexed {
     pages: Arc<PageList>,
-    index: Arc<Index>,
+    index: Arc<Mutex<Index>>,
     bytes: u64,
 }
 
@@ -46,16 +52,22 @@ impl PageCache {
     pub fn get(&self, log: NodeId, id: PageId) -> Option<Hashed> {
         let indexes = self.indexes.read();
         let index = indexes.get(&log)?.lock();
-        let (list, place) = index.get(&id)?;
+        let (list, place) = index.places.get(&id)?;
         Some(list.upgrade()?[*place].clone())
+    }
+
+    pub fn latest_ids(&self, log: NodeId, most: usize) -> Vec<PageId> {
+        let Some(index) = self.indexes.read().get(&log).cloned() else { return Vec::new() };
+        let Index { places, ids } = &mut *index.lock();
+        let ids = ids.get_or_insert_with(|| places.keys().copied().collect());
+        ids.sort();
+        ids[ids.len().saturating_sub(most)..].to_vec()
     }
 
     pub fn keep(&self, log: NodeId, pages: Arc<PageList>) {
         let known = self.indexes.read().get(&log).cloned();
         let index = known.unwrap_or_else(|| self.indexes.write().entry(log).or_default().clone());
-        let entry =
-            |(place, page): (_, &Hashed)| (page.packed().id, (Arc::downgrade(&pages), place));
-        index.lock().extend(pages.iter().enumerate().map(entry));
+        index.lock().add(&pages);
         let bytes = pages.iter().map(|page| (page.packed().bytes.len() + ENTRY_BYTES) as u64).sum();
         self.lists.insert(Arc::as_ptr(&pages).addr(), Arc::new(Indexed { pages, index, bytes }));
     }
@@ -66,12 +78,22 @@ impl PageCache {
     }
 }
 
+impl Index {
+    fn add(&mut self, pages: &Arc<PageList>) {
+        for (place, id) in pages.iter().map(|page| page.packed().id).enumerate() {
+            let is_new = self.places.insert(id, (Arc::downgrade(pages), place)).is_none();
+            self.ids.iter_mut().filter(|_| is_new).for_each(|ids| ids.push(id));
+        }
+    }
+}
+
 impl Drop for Indexed {
     fn drop(&mut self) {
-        let index = &mut *self.index.lock();
+        let Index { places: index, ids } = &mut *self.index.lock();
         for id in self.pages.iter().map(|page| page.packed().id) {
             if index.get(&id).is_some_and(|(list, _)| list.as_ptr() == Arc::as_ptr(&self.pages)) {
                 index.remove(&id);
+                *ids = None;
             }
         }
         if index.len() <= index.capacity() / 4 {
@@ -101,7 +123,10 @@ mod tests {
             cache.keep(log, vec![Hashed::of(&page)].into());
             assert_eq!(cache.get(log, id(block)).unwrap().reference(), page.reference());
             assert!(cache.get(NodeId(8), id(block)).is_none());
+            assert!(block % 100 > 2 || cache.latest_ids(log, 1) == [id(block)]);
         }
-        assert!(cache.indexes.read()[&log].lock().len() <= 1_000);
+        let ids = cache.latest_ids(log, usize::MAX);
+        assert!(ids.len() <= 1_000 && ids.is_sorted());
+        assert!(ids.iter().all(|&id| cache.get(log, id).is_some()));
     }
 }
