@@ -311,3 +311,15 @@ fn the_loss_of_a_backup_that_was_never_held_is_an_untested_cause() {
     assert_eq!(causes, [("offer(main, a)", Some(true)), ("offer(backup, a)", Some(false))]);
     assert!(answer.is_clean());
 }
+
+#[test]
+fn a_tuple_that_goes_and_comes_back_after_its_ground_did_is_a_guess_and_an_effect() {
+    let mut lab = Lab::holding();
+    let from = lab.stage.now;
+    lab.play(&[(1, "-lease(db, 100)", 3_000), (1, "lease(db, 100)", 3_000)]);
+    lab.play(&[(0, "-holder(db)", 3_000), (0, "holder(db)", 7_000)]);
+    let (to, pattern) = (lab.stage.now, lab.stage.pattern("lease(db)"));
+    lab.assert_why(&["r-1 lease", "r-1 lease"], &["r-1 lease", "r-1 lease"]);
+    let effects = lab.ask_about(Subject::Effects { node: id(1), pattern: Some(pattern) }, from, to);
+    assert_eq!(untested(&effects), ["r-0 holder"], "{effects:#?}");
+}

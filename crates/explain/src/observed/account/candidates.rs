@@ -212,6 +212,31 @@ impl<'w> Search<'_, '_, 'w> {
         all
     }
 
+    /// A tuple that lags may go and come back only after its grounds have done both. This is their end for its
+    /// removal, and their return for its own.
+    pub(super) fn overtaken<'a>(
+        &mut self,
+        new: &'a [Way<'w>],
+        old: &'a [Way<'w>],
+    ) -> Option<Candidate<'a, 'w>> {
+        let (change, is_back) = (self.change, self.change.it.present);
+        let (went, back) = match is_back {
+            true => (self.inquiry.previous(change)?, change),
+            false => (change, self.inquiry.next_change(change, self.inquiry.scope.to)?),
+        };
+        (!went.it.present && went.it.before.as_ref() == Some(&back.it.tuple)).then_some(())?;
+        let periods = Period::all(if is_back { new } else { old }, None);
+        let [.., earlier, later] = &periods[..] else { return None };
+        let (end, start) = earlier.closer().zip(later.opener())?;
+        let found = match is_back {
+            true => Candidate::of(Some(start), later.ways[0], Role::Silent),
+            false => Candidate::of(Some(end), earlier.closing, Role::Silent),
+        };
+        found.filter(|it| {
+            start.it.seen() <= went.it.seen() && self.at.ms_since(it.seen()) <= it.rule.within_ms
+        })
+    }
+
     /// For a new value of a ground, where the rule gives `tuple` with the one before too. None if
     /// that shows it to be harmless. `gave_old` says whether the one before gave the old tuple.
     fn passing(

@@ -52,6 +52,9 @@ impl<'w> Search<'_, '_, 'w> {
             all.extend(self.end_long_ago().filter(counts));
         }
         all.extend(self.declared(&all).into_iter().filter(counts));
+        if all.is_empty() {
+            all.extend(self.overtaken(new.0, old).filter(counts));
+        }
         let &best = self.likeliest(&all, barred)?;
 
         let partner = self.partner(&best).filter(|it| !it.is_among(barred));

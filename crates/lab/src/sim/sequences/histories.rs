@@ -93,12 +93,25 @@ fn a_forgotten_node_of_a_restore_before_the_backup_is_doubted() {
     assert_eq!(Sequence::parse(steps).run(), Ok(()));
 }
 
+/// A retired node gives no write again. Both of its histories have blocks of that time, and `get` reads the other first.
+#[test]
+fn a_drop_in_one_history_of_a_retired_node_shows_on_its_branch() {
+    let (mut site, node) = (Site::new(57_102_868, super::NODES), NodeId(5));
+    site.play("accept-loss:6 damage:3 retire:6 restore-behind:6 retire:5 damage:5");
+    site.follow_the_manual();
+    let drop = site.writes.iter().find(|it| it.node == node && !it.change.present).unwrap();
+    let (time, pattern) = (drop.confirmed.as_ref().unwrap().time, site.pattern(&drop.text));
+    let answers = site.ask_each_branch(Subject::Get { node, pattern }, time, time);
+    let has_the_drop = |it: &Answer| {
+        it.tuples.is_empty() && it.missing.iter().all(|gap| gap.reason.contains("lacked writes"))
+    };
+    assert!(!answers[0].complete && !answers[0].tuples.is_empty());
+    assert!(answers.iter().any(has_the_drop), "{answers:#?}");
+}
+
 impl Site {
     fn play(&mut self, steps: &str) {
-        for step in steps.split_whitespace().map(Step::parse) {
-            self.take(step);
-            self.write_everywhere();
-        }
+        self.take_all(&Vec::from_iter(steps.split_whitespace().map(Step::parse)));
     }
 
     /// Gives the index of the write.
