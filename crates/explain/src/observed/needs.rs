@@ -30,6 +30,7 @@ impl<'w> Inquiry<'_, 'w> {
         let (mut open, mut met, mut causes) = (vec![root], HashSet::default(), Vec::new());
         // The removals whose tuples would no longer bring the root's back, since something else has shut their way.
         let mut outdone = HashSet::default();
+        let mut links = Vec::new();
         while let Some(at) = open.pop() {
             let change = self.observation(at).filter(|it| is_seen_since(it, since));
             let Some(change) = change.filter(|_| met.insert(at)) else { continue };
@@ -65,9 +66,11 @@ impl<'w> Inquiry<'_, 'w> {
                 let cause = self.follow_trail(vertex, need);
                 let cause = cause.filter(|&it| !self.has_passed(it, root));
                 causes.extend(cause.filter(|&it| self.only_comes_back(it, since) != Some(true)));
+                links.push((at, vertex, cause));
                 open.push(vertex);
             }
         }
+        self.fail_behind_guesses(root, &links);
         // What ended a block may have been undone, while something else keeps that from coming back.
         let came = self.observation(root).map_or(self.scope.to, |it| it.it.seen());
         for &at in causes.iter().filter(|it| !self.found.causes.contains(it)).collect_vec() {
@@ -91,6 +94,23 @@ impl<'w> Inquiry<'_, 'w> {
         let explained = found.net_change.as_mut().or(found.bursts.first_mut());
         explained.into_iter().for_each(|(_, own)| own.extend(&causes));
         found.causes.extend(causes);
+    }
+
+    /// Each link is a vertex, one that it needs, and the cause of that. A cause that only a guess needs is untested,
+    /// although an earlier value may rest on it too.
+    fn fail_behind_guesses(&mut self, root: usize, links: &[(usize, usize, Option<usize>)]) {
+        let (guesses, by_vertex) = (self.guesses(), links.iter().into_group_map_by(|it| it.0));
+        let (mut open, mut met, mut sure) = (vec![root], HashSet::default(), HashSet::default());
+        while let Some(at) = open.pop() {
+            let own = by_vertex.get(&at).filter(|_| !guesses.contains(&at) && met.insert(at));
+            for &&(_, need, cause) in own.into_iter().flatten() {
+                sure.extend(cause);
+                open.push(need);
+            }
+        }
+        let found = &mut self.found;
+        let causes = links.iter().filter_map(|it| it.2);
+        found.failed.extend(causes.filter(|it| !sure.contains(it) && !found.causes.contains(it)));
     }
 
     /// The change itself, unless it only undid another at once. Then it is the one before those, if any.

@@ -121,7 +121,12 @@ impl<'w> Inquiry<'_, 'w> {
                 }
             }
             self.found.causes.extend((account.basis == Basis::Unexplained).then_some(at));
+            let mut grounds = account.grounds.clone().into_iter();
+            let has_lapsed = grounds.any(|it| self.next_change(it, to).is_some());
             self.link(at, account, to);
+            // They only stood near the end, so nothing shows that they hold it up.
+            let edges = self.graph.vertices[at].next.iter().map(|&next| (at, next));
+            self.found.unproven.extend(edges.filter(|_| has_lapsed));
             at += 1;
         }
         stale

@@ -40,12 +40,17 @@ impl Inquiry<'_, '_> {
         }
     }
 
+    /// The vertices through which no cause passes: only time speaks for their triggers, or a gap hides those.
+    pub fn guesses(&self) -> HashSet<usize> {
+        let unknown = self.found.bases.iter().filter(|it| it.1.0 == Basis::Unknown).map(|it| it.0);
+        self.found.guesses.iter().chain(unknown).copied().collect()
+    }
+
     /// A cause has passed if it needs no cause itself, and if links that are no guesses lead to it.
     pub fn test_causes(&mut self) {
         self.doubt_obstacles();
         let found = &self.found;
-        let unknown = found.bases.iter().filter(|it| it.1.0 == Basis::Unknown).map(|it| it.0);
-        let guesses = HashSet::from_iter(found.guesses.iter().chain(unknown).copied());
+        let guesses = self.guesses();
         let starts = self.graph.starts.iter().filter(|it| !found.passing.contains(it));
         let mut open = Vec::from_iter(self.graph.root.iter().chain(starts).copied());
         let mut reached = HashSet::from_iter(open.iter().copied());

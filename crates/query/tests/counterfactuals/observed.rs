@@ -111,7 +111,8 @@ fn a_change_is_tried_with_all_that_changed_beside_it() {
 /// The feed of a ground, of a gate or of a change that was held up has gone blind.
 #[test]
 fn what_a_blind_feed_saw_last_is_not_taken_to_stand() {
-    for seed in [777_649, 9_200_046, 778_534, 778_706, 777_021, 57_200_290] {
+    for seed in [777_649, 9_200_046, 778_534, 778_706, 777_021, 57_200_290, 57_300_208, 57_300_474]
+    {
         assert_story(seed, Noise::draw(seed));
     }
 }

@@ -345,7 +345,12 @@ impl<'g, 'w> Tester<'g, 'w> {
                 }
             }
             // An edit that only made up for another can go once that one has.
-            if cure.len() == count && !self.spare(&mut cure, own)? {
+            for one in own.chunks(1) {
+                if cure.len() == count {
+                    self.spare(&mut cure, one)?;
+                }
+            }
+            if cure.len() == count {
                 return Ok(cure);
             }
         }
