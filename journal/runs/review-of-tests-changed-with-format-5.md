@@ -1,6 +1,6 @@
 # Review of the tests that changed with roster format 5
 
-Each part was read by somebody who had not written it. The points marked as weaker without leave were then mended, or listed in [known issues](../../docs/known-issues.md) or [open bugs](../open-bugs.md). The mends were not read again.
+Each part was read by somebody who had not written it. The points marked as weaker without leave were then mended, or listed in [known issues](../../docs/known-issues.md) or [open bugs](../open-bugs.md). The mends were [read again](#second-reading-of-the-mends) later.
 
 ## The reading of the fleet's notes
 
@@ -119,3 +119,20 @@ The kernel's changed tests, by reading `older.rs`, `files.rs` and the golden tes
 - The golden tests.
 
 **Dropped in the product:** offline, a missing page no longer fails an older answer's search.
+
+## Second reading of the mends
+
+By a model that wrote none of them, from the diffs.
+
+| mend | verdict |
+|---|---|
+| Notes (`4e2be803`) | Four of the five stories run in both formats. The fifth has a twin that expects a complete answer, as the changed promise allows. Both missing twins are there, and the regrouping check has its notaries. |
+| Cut-offs (`018912f0`) | All five points are restored. The races have 40 seeds, and their thresholds doubled with them. |
+| Filed blocks (`fa323597`, `10bebf6b`) | The dropped check is back, and both lies are tested. Stray records and hidden flushes are only listed as known issues. |
+| The benchmark (`b6fc1caa`) | **Still too wide:** the answer's own word excused a missing lead, and the reach of a liar had no test. [Mended.](../bugs/the-last-wrong-answers-by-kind.md#where-the-judges-were-wrong) |
+| The judges of causes (`a3d35510`) | Both are as narrow as asked. The third, about deadlines, had not been mended, and **hid an omitted cause**. All now have doctored answers. |
+| The moved seed (`7390fc7d`) | Only explained in part. It is [pinned again](data-safety-on-format-5.md#sequence-810655). |
+| The kernel (`f2b7dd87`) | The misjudged answers are pinned by name, and stay known issues. **A forged `LIMIT` line still passed,** since a number's place took any text without a plain space. That is mended. |
+| `RECOVER` advice (`6abc6444`), checkpoints (`c4e9d19d`) | As asked, with a control. |
+
+Still without a test: `is_kept_after_its_cause`, and a relay that replays an older seal.

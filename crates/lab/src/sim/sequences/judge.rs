@@ -57,12 +57,19 @@ impl Site {
             let is_fair = fault.kind == FaultKind::LostData && self.harmed.contains(&fault.node);
             demand(is_fair, NOBODY_IS_ACCUSED, || format!("{fault:?}"))?;
         }
+        // No lesser fault may hide a loss.
+        let writes = (0..self.writes.len()).filter(|_| self.seal().is_some());
+        let broken = writes.filter_map(|index| self.judge_write(index, is_owed).err());
+        let broken = broken.min_by_key(|it| it.promise != NO_SILENT_LOSS).map_or(Ok(()), Err);
+        if broken.as_ref().is_err_and(|it| [NO_SILENT_LOSS, WRITE_STAYS].contains(&it.promise)) {
+            return broken;
+        }
         self.judge_marks()?;
         let complaints = [self.complaints(), history.stalls.clone()].concat();
         demand(complaints.is_empty(), SETTLES, || complaints.join("; "))?;
         let horizon = self.seal().map_or(Time(0), |seal| seal.horizon());
         demand(self.world.now.ms_since(horizon) <= STALE_MS, SETTLES, || "STALE".into())?;
-        (0..self.writes.len()).try_for_each(|index| self.judge_write(index, is_owed))
+        broken
     }
 
     fn judge_marks(&self) -> Result<(), Violation> {
