@@ -10,6 +10,7 @@
 |---|---|
 | `lab up --nodes 2400 --rate 20000 --liars 5`, 5802402, at `fa323597` on 160 machines | The correct node `r-1148` was overdue at three looks over five minutes, and cut off in the seal. `r-2326` was overdue at times. Other nodes were for seconds. So 40 of 120 answers were judged wrong. `r-1148` kept resetting its links. Untraced: it may be a starved machine, or the rule that seals a head only with its notes. `COPIES` listed up to 1,568 logs, and 535 after five minutes. |
 | The same at `--rate 100`, 5802401, at `3dc6810a` on 36 machines | The fleet recorded over 1,200 events a node a second with every core busy, and went on so for four minutes after `lab rate 0`. Links kept resetting, and the horizon was up to 60 s behind. Untraced. |
+| sequences 57103193, 57103010, 57104291, 57104894 | A second `recover` doubts a sound node's downtime. Two writes need `--trust-tail` although a witness has kept its disk. `COPIES` lists a retired log that is whole. [None is a silent loss.](runs/data-safety-on-format-5.md#5000-fresh-sequences) |
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
 | `sim` 47000001161, and the `effects` of 5600411 | A liar's send was verified, and later faulty with no new fault. The cause is [mended](decisions/cut-offs.md) and has a staged test. Format 5 changes the first run, and the second was never reproduced. |
 | Not measured | The median saved answer and a cold command on 2,400 nodes, since seals are abridged. The history check `only_the_silent_are_cut_off` has met only doctored records. |
@@ -28,7 +29,6 @@
 | `lab bench incident --nodes 1000 --rate 30 --window-s 20 --qps 3 --seconds 30`, 661207, on 0.5.0 | 17 of 90 answers were judged wrong in one run of three, and not kept. The benchmark dated a planted write by its last try, so a window could begin after it. That is mended, and is the likely cause. |
 | `lab bench incident` on 300 nodes, 831461, at `a59c6cc9` | On a saturated host, four `why`s found no change where the benchmark expected a route. The route may never have come. Untraced. |
 | `why-not` about a route that a paused node has yet to take, staged on six nodes | The cause, the message that waits for that node, is true and tested. Its cure also reconnects the next hop, and that reset has no vertex. |
-| Observed tables, read and not staged | A key that lags by several changes is `UNSEEN` if it goes and comes back, and `effects` then omits it. An edit that only time links is untested even if it is the only one. |
 
 ## Read or seen once, and not attempted
 

@@ -9,6 +9,8 @@ Each was staged and traced, and now has an ordinary test in `counterfactuals`.
 |---|---|---|
 | 777649, 9200046, 778534 | A ground that its feed had last seen before it went blind was taken to stand. Only the edges from absences were doubted. | Beside a gap, no edge to an observation in doubt passes. |
 | 57200290 | The needs of a change counted as tested although its own account was `unknown`. | Nothing passes behind such a change. |
+| 57300208, 57300474 | `--gone` called grounds tested that had only stood near the end. A cause that only a guess needed passed, because an earlier value rested on it too. | Neither passes. |
+| Read | A tuple that went and came back after its ground had done both was `UNSEEN`, and no effect. | If nothing else accounts for them, the two pairs are linked as a guess. |
 | 778706 | A gate's feed was blind at the window's start, so the answer missed that it had been shut, and was complete. | A removal relies on its gates at that time. |
 | 777021 | A change that was held up had been overwritten while its feed was blind. | A hold relies on its key until the trigger. |
 | 9200375 | A limit that was lifted during a freeze counted as a gate for a removal. | A comparison with the carrier's value keeps no removal back. |
@@ -22,6 +24,7 @@ Each was staged and traced, and now has an ordinary test in `counterfactuals`.
 |---|---|---|
 | 93000000121 | A route that came back to its old value passed as an effect, because a hunt that the root sets off may return. | That holds only if what took the value away also set off its return. |
 | The judge's new check, [below](#where-the-judges-were-wrong) | At a missed deadline only one rule's obstacle was named. | Each that alone was in the way is. |
+| 57000000262, 57000000566 | A cure for an address had a needless edit, whose cause then passed. Its own edits were left out only all together. | They are left out one at a time. |
 | By hand | An address that fell back twice had the first fallback as its `net_change`. | That goes on to the last burst. |
 | Read | Over 16 nodes and with no loop, `never_originated` was said although only linked nodes had been searched. | `not_originated`, with a `LIMIT` line. |
 | Read | `why` left out a reset that kept a better offer away, if the link was down both ways. | A `LIMIT` line names the reset. |

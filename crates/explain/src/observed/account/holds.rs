@@ -1,4 +1,14 @@
 //! The changes that had to wait for an observation's trigger.
+//!
+//! A change was held up if it came after the key's previous change, and took effect only with the trigger. A ground
+//! carries more of a tuple than another if it has the values of earlier columns, as a row does beside `wire("up")`.
+//!
+//! | the trigger | holds up |
+//! |---|---|
+//! | ends a match of a `not` | any ground |
+//! | gives a ground a new value | a ground that carries more |
+//! | gives a ground | a ground that carries at least as much, if that came in the window |
+//! | lets a rule go on, and the old tuple then goes | the change that had ended its grounds |
 
 use inquest_roster::Time;
 use inquest_rules::Pattern;

@@ -1,4 +1,7 @@
 //! Picks the trigger among the candidates, and says whether that is a guess.
+//!
+//! Of several that pass, the last one is the trigger. An edit loses to the end of the old tuple's grounds, and to
+//! grounds that came in the last 5 s. Under a rule that is `in step`, the changes of a burst are paired by their order.
 
 use inquest_roster::Time;
 use inquest_rules::explain::{Claim, Explanation};
