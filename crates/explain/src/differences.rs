@@ -196,14 +196,7 @@ impl<'w> Graph<'w> {
         let mut named: HashSet<_> =
             on_trails.chain(weighed.roots.iter().filter_map(|&at| search.cause(at))).collect();
         named.retain(|&place| !self.is_idle(place, &weighed, last));
-        // With the part that is missing, the search might come to a cause by another way.
-        let is_settled = |graph: &Self| {
-            let mut open =
-                graph.gaps.iter().enumerate().filter(|(_, gap)| gap.may_steer_a_search());
-            !open.any(|(index, gap)| {
-                index >= gaps || trails.iter().flatten().any(|&at| gap.under == Some(at))
-            })
-        };
+        let is_settled = |graph: &Self| graph.is_settled(&trails, gaps);
         let (was_compared, may_confirm) =
             (is_settled(self), undoing.as_ref().is_some_and(WhyTrials::has_notes));
         let unmodelled = undoing.as_mut().map(|it| take(&mut it.unmodelled)).unwrap_or_default();
@@ -305,6 +298,15 @@ impl<'w> Graph<'w> {
         Some(causes)
     }
 
+    /// False beside a gap on some `trails`, or one from the `first` on. With the part that is missing, a search
+    /// might come to a cause by another way.
+    fn is_settled(&self, trails: &[Trail], first: usize) -> bool {
+        let mut open = self.gaps.iter().enumerate().filter(|(_, gap)| gap.may_steer_a_search());
+        !open.any(|(index, gap)| {
+            index >= first || trails.iter().flatten().any(|&at| gap.under == Some(at))
+        })
+    }
+
     /// Follows the end of a belief that the trials lack. Its cause counts if that came in `during`, and not
     /// before, as for a message that was on its way. A false step is shown, for the leads behind it.
     fn follow_unmodelled(
@@ -314,11 +316,18 @@ impl<'w> Graph<'w> {
         (last, is_sound): (usize, bool),
         during: RangeInclusive<Time>,
     ) -> Option<()> {
-        let (aside, trail) =
-            self.trail_aside((node, position)).filter(|_| self.wanted.is_empty())?;
-        if !aside.gaps.is_empty() || aside.first_doubt(&trail).is_some() {
-            let (Ok(mut way) | Err(mut way)) =
-                self.add_way(vec![((node, position), &[])], last, false);
+        let (mut end, mut has_failed) = ((node, position), false);
+        if self.is_in_large_fleet() {
+            let skipped = self.skip_trail(end, last)?;
+            if skipped.has_failed {
+                (end, has_failed) = (skipped.rest, true);
+            } else if self.places_of_causes().contains(&skipped.rest) {
+                return None;
+            }
+        }
+        let (aside, trail) = self.trail_aside(end).filter(|_| self.wanted.is_empty())?;
+        if has_failed || !aside.gaps.is_empty() || aside.first_doubt(&trail).is_some() {
+            let (Ok(mut way) | Err(mut way)) = self.add_way(vec![(end, &[])], last, false);
             way.extend(self.trail_from(*way.get(1)?).into_iter().skip(1));
             causes.cut_short.extend(self.first_doubt(&way).map(|_| way));
             return None;
@@ -349,24 +358,6 @@ impl<'w> Graph<'w> {
         let began = trails.iter().filter_map(|trail| self.began(trail)).min();
         let since = began.unwrap_or(change.from).minus_ms(RACE_MS);
         (trails, Period { since: since.max(self.question.scope.cutoff()), ..change.new.period })
-    }
-
-    /// What the fleet would have done in the bursts that are explained, had all its nodes been correct.
-    /// None unless that is known for all of them, or for the whole window.
-    pub fn lawful_runs(&mut self) -> Option<Vec<HonestRun<'w>>> {
-        let bursts = self.trails.bursts?.explained().zip(self.trails.burst_ends.clone());
-        let runs = bursts.map(|(burst, ends)| self.lawful_run(burst, &ends)).collect_vec();
-        let is_whole =
-            runs.iter().all(Option::is_some) || runs.iter().flatten().any(|it| it.spans_window);
-        Some(runs.into_iter().flatten().collect()).filter(|_| is_whole)
-    }
-
-    fn lawful_run(&mut self, burst: &'w Burst, ends: &[usize]) -> Option<HonestRun<'w>> {
-        let (change, last) = (burst.transition.as_ref()?, *ends.first()?);
-        let (trails, period) = self.under_way(change, ends);
-        let sound = trails.iter().filter(|trail| self.first_doubt(trail).is_none());
-        let named = sound.flatten().filter_map(|&at| self.place_of(at)).collect();
-        WhyTrials::new(self, last, change, period, named)?.lawful(self)
     }
 
     /// Adds the way to a cause, unless that is no root cause and is shown already.

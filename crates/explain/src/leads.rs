@@ -1,17 +1,20 @@
 //! Leads: what lies behind a false step or a gap.
 //!
-//! A liar can cite anything, so nothing that it cites is followed. The rules say which keys the
-//! message that it signed depends on, and its senders' own logs say what they had just told it on
-//! those keys. A lead is authentic, but nothing shows that it was the cause.
+//! A lead is authentic, but nothing shows that it was the cause. There are two ways to find one.
 //!
-//! The search reads the last burst that each sender told that node within 5 s, and the node's own inputs
-//! and resets of the last second. Where trials cover the fleet, it ends once the causes and leads give
-//! what correct nodes would have settled at.
+//! [Trials on the fleet's notes](tried) give the changes that correct nodes would have acted on. In a large fleet they come
+//! first, and mostly settle it.
+//!
+//! Otherwise the logs are searched. A liar can cite anything, so nothing that it cites is followed. The rules say
+//! which keys the message that it signed depends on. The search reads the last burst that each sender told that node
+//! on those keys within 5 s, and the node's own inputs and resets of the last second. It ends once the causes and
+//! leads give what correct nodes would have settled at.
 
 mod absent;
 mod history;
 mod noted;
 mod owed;
+mod tried;
 
 use std::collections::VecDeque;
 use std::iter;
@@ -25,6 +28,7 @@ use inquest_rules::{Cause, Pattern, Tuple, Value};
 use inquest_sealed::view::message_in;
 use itertools::Itertools;
 
+use self::tried::Left;
 use crate::differences::HonestRun;
 use crate::draft::is_self_reported;
 use crate::graph::Graph;
@@ -73,6 +77,9 @@ struct Dates {
     last_step: Time,
 }
 
+/// A record whose trail may give a lead, the vertex that it lies behind, and [`Break::transit_ms`].
+type Start = (NodeId, Position, usize, u64);
+
 /// The breaks that have yet to be looked behind.
 #[derive(Default)]
 struct Due {
@@ -89,27 +96,33 @@ struct Due {
 impl<'w> Graph<'w> {
     pub fn find_leads(&mut self) {
         let (known, mut lawful) = (self.trails.leads.len(), None);
-        self.seek_leads(&mut lawful);
-        if self.wanted.is_empty()
-            && !self.has_all_leads(known, &mut lawful)
-            && self.search_after_all()
-        {
-            self.seek_leads(&mut None);
+        let mut has_all = self.seek_leads(&mut lawful);
+        if self.wanted.is_empty() && !has_all {
+            has_all = self.has_all_leads(known, &mut lawful);
+        }
+        if self.wanted.is_empty() && !has_all {
+            if self.search_after_all() {
+                self.seek_leads(&mut None);
+            }
+            match lawful.as_deref_mut().zip(self.root) {
+                Some((runs, root)) => _ = self.add_leads_of(runs, root),
+                None => _ = self.add_leads_beside_liars(),
+            }
         }
         lawful.iter_mut().flatten().for_each(|run| _ = run.doubt_hidden(self));
         self.find_noted_leads(lawful.as_deref_mut().unwrap_or_default());
     }
 
-    fn seek_leads(&mut self, lawful: &mut Option<Vec<HonestRun<'w>>>) {
+    /// True if the fleet's notes have given all that there are.
+    fn seek_leads(&mut self, lawful: &mut Option<Vec<HonestRun<'w>>>) -> bool {
         let ways = self.trails.others.iter().flat_map(|causes| &causes.cut_short);
         let trails: Vec<_> = self.trails.from.values().chain(ways).cloned().collect();
         trails.iter().for_each(|trail| self.place_unlinked(trail));
         let mut due = Due::default();
         due.breaks.extend(trails.iter().filter_map(|trail| self.break_in(trail, 0)));
-        self.ask_ahead_at_liars(&due.breaks);
         let is_faulty = |it: &Vertex| matches!(*it.trust, Trust::Faulty(_));
         if self.vertices.iter().any(is_faulty) && self.needs_no_leads() {
-            return;
+            return true;
         }
         let hidden = self.hidden_news().unwrap_or_default().into_iter().chain(self.ended_offers());
         let mut starts =
@@ -122,8 +135,9 @@ impl<'w> Graph<'w> {
             }
         }
         self.add_kept(&mut due.owed);
-        if starts.is_empty() && due.breaks.is_empty() && due.owed.is_empty() {
-            return;
+        let under = due.breaks.front().map(|it| it.under).or(starts.front().map(|it| it.2));
+        if under.is_none() && due.owed.is_empty() {
+            return false;
         }
         // Under a loop, trials mostly end the search before it begins. They run once nothing is lacking.
         let transitions = self.trails.bursts.iter().flat_map(|it| it.explained());
@@ -132,23 +146,55 @@ impl<'w> Graph<'w> {
             (if is_in_loop { 0 } else { self.wanted.len() }, self.trails.leads.len());
         *lawful = self.lawful_runs().filter(|runs| runs.iter().any(|it| it.since <= oldest));
         if self.wanted.len() > wanted {
-            return;
+            return false;
+        } else if let Some((runs, under)) = lawful.as_deref_mut().zip(under)
+            && self.is_in_large_fleet()
+            && !runs.iter().any(|it| it.is_off_the_logs)
+            && self.add_leads_of(runs, under)
+        {
+            return true;
         }
+        self.ask_ahead_at_liars(&due.breaks);
+        self.search_logs(starts, due, known, lawful);
+        false
+    }
+
+    /// The leads before the `known` one lack their trails.
+    fn search_logs(
+        &mut self,
+        mut starts: VecDeque<Start>,
+        mut due: Due,
+        known: usize,
+        lawful: &mut Option<Vec<HonestRun<'w>>>,
+    ) {
+        let is_large = self.is_in_large_fleet();
         // What a liar ignored in a hunt has a long trail, and is seldom needed after the others.
         let mut ignored =
             if self.ends_in_a_hunt() { std::mem::take(&mut starts) } else { VecDeque::new() };
-        // The earliest news is nearest to what began a hunt, and mostly ends the search. So nothing is read ahead.
-        let goes_in_turn = lawful.is_some() && self.ends_in_a_hunt();
+        // The earliest news is nearest to what began a hunt, and mostly ends the search.
+        let goes_by_time = lawful.is_some() && self.ends_in_a_hunt();
         let (mut followed, mut seen) = (HashSet::default(), HashSet::default());
         let (mut earlier_looks, mut news) = (0, HashMap::default());
+        let mut liars = HashSet::default();
         loop {
-            while let Some((node, position, under, transit_ms)) = starts.pop_front() {
-                if goes_in_turn && !self.wanted.is_empty() || self.has_all_leads(known, lawful) {
+            while let Some((mut node, mut position, under, mut transit_ms)) = starts.pop_front() {
+                if self.has_all_leads(known, lawful) {
                     return;
                 } else if !followed.insert((node, position)) {
                     continue;
                 } else if followed.len() > MAX_TRAILS {
                     return self.stop_looking(self.vertices[under].id.node(), under);
+                }
+                if is_large {
+                    let Some(skipped) = self.skip_trail((node, position), under) else { continue };
+                    // It only echoes a liar that has been looked behind.
+                    if skipped.has_failed
+                        && skipped.nodes.last().is_some_and(|it| liars.contains(it))
+                    {
+                        continue;
+                    }
+                    (node, position) = skipped.rest;
+                    transit_ms = transit_ms.saturating_add(skipped.transit_ms);
                 }
                 let Some(trail) = self.follow_lead(node, position, under) else {
                     news.get(&(node, position)).inspect(|&&it| self.ask_for_delivery(node, it));
@@ -159,7 +205,7 @@ impl<'w> Graph<'w> {
                     starts.push_back((node, send.position, belief, transit_ms));
                 }
             }
-            if goes_in_turn && !self.wanted.is_empty() || self.has_all_leads(known, lawful) {
+            if self.has_all_leads(known, lawful) {
                 return;
             }
             let is_earlier = due.breaks.is_empty();
@@ -169,7 +215,7 @@ impl<'w> Graph<'w> {
                 starts.append(&mut ignored);
                 continue;
             }
-            if goes_in_turn {
+            if goes_by_time {
                 due.breaks.make_contiguous().sort_by_key(|it| it.time);
             }
             let next = due.breaks.pop_front().or_else(|| due.earlier.pop_front());
@@ -193,7 +239,14 @@ impl<'w> Graph<'w> {
                 } else if earlier_looks > MAX_EARLIER_LOOKS {
                     return self.gap(at.node, Some(at.under), GapReason::Limit(TOO_LONG));
                 }
-                let further = if is_earlier { &mut Due::default() } else { &mut due };
+                let is_untried = !is_earlier && lawful.is_none();
+                let left = if is_untried { self.add_leads_at_liar(&at) } else { Left::All };
+                liars.extend(at.dates.map(|_| at.node));
+                if left == Left::Nothing {
+                    continue;
+                }
+                let is_all = is_earlier || left == Left::LatestNews;
+                let further = if is_all { &mut Due::default() } else { &mut due };
                 let reached = self.reached(&at, further).into_iter();
                 news.extend(reached.clone().map(|(node, it)| ((node, it.position), it)));
                 starts

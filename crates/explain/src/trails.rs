@@ -7,6 +7,7 @@ mod choices;
 mod folds;
 mod grounds;
 mod links;
+mod skip;
 
 use std::collections::{BTreeMap, BTreeSet};
 

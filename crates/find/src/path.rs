@@ -52,6 +52,8 @@ enum Purpose {
     Comparison(TrailQuery),
     /// Only the state that it stands on at the end of the window.
     State,
+    /// Only what set it off.
+    Onset,
 }
 
 impl Hop {
@@ -62,20 +64,14 @@ impl Hop {
             Task::Query(LogQuery::Trail(TrailQuery::Trigger(position))) => {
                 (position, Purpose::Trigger)
             }
+            Task::Query(LogQuery::Trail(TrailQuery::Onset(position))) => (position, Purpose::Onset),
             Task::Query(LogQuery::Trail(TrailQuery::Standing(position))) => {
                 (position, Purpose::State)
             }
             Task::Query(LogQuery::Trail(ref query @ TrailQuery::Difference(ref asked))) => {
                 (asked.position, Purpose::Comparison(query.clone()))
             }
-            Task::Query(LogQuery::Trail(TrailQuery::SentGrounds(ref received, time))) => {
-                return Ok(Vec::from_iter(Self::tracing(
-                    view.cluster.latest_program(),
-                    received,
-                    time,
-                )));
-            }
-            _ => return Ok(Vec::new()),
+            _ => return Ok(Vec::from_iter(Self::tracing(view.cluster.latest_program(), task))),
         };
         let (program, record) = (view.cluster.latest_program(), view.cause(position)?);
         let Some(event) = record.entry.event().filter(|it| is_belief(program, it.tuple.key()))
@@ -83,7 +79,8 @@ impl Hop {
             return Ok(Vec::new());
         };
         // A change for the worse has come along the path that the receiver had before.
-        let follows_trigger = purpose == Purpose::Trigger || frame.follow == Follow::Causes;
+        let follows_trigger =
+            matches!(purpose, Purpose::Trigger | Purpose::Onset) || frame.follow == Follow::Causes;
         let replaced =
             if follows_trigger { view.standing(event.tuple.key(), position)? } else { None };
         let hop = |(message, is_superseded): (&Record, bool)| {
@@ -95,9 +92,13 @@ impl Hop {
         Ok(messages.filter_map(hop).collect())
     }
 
-    /// The path along which a message is traced back to inputs.
-    fn tracing(program: &Program, received: &Received, time: Time) -> Option<Self> {
-        let Received { receiver, message: Message { ref tuple, .. } } = *received;
+    /// The path along which a `task` traces a message back to inputs.
+    pub(crate) fn tracing(program: &Program, task: &Task) -> Option<Self> {
+        let Task::Query(LogQuery::Trail(TrailQuery::SentGrounds(ref received, time))) = *task
+        else {
+            return None;
+        };
+        let Received { receiver, message: Message { ref tuple, .. } } = **received;
         let (key, path) = (tuple.key().into(), path_of(program, tuple)?);
         Some(Self { key, receiver, path, time, is_superseded: false, purpose: Purpose::Grounds })
     }
@@ -121,7 +122,7 @@ impl Hop {
         })
     }
 
-    fn is_a_trace(&self) -> bool {
+    pub(crate) fn is_a_trace(&self) -> bool {
         self.purpose == Purpose::Grounds
     }
 
@@ -154,6 +155,9 @@ impl Hop {
         let tuple = event.tuple.mirrored(view.node());
         let message = Message { tuple, present: event.present, sent_at: send.position };
         let received = Box::new(Received { receiver: self.receiver, message });
+        if self.purpose == Purpose::Onset {
+            return Ok(vec![Task::Query(TrailQuery::HasSent(received, send.time).into())]);
+        }
         let across = |is_trigger| TrailQuery::Across { received: received.clone(), is_trigger };
 
         let (to, closed) = (frame.scope.to, view.head.body.closed);

@@ -120,7 +120,16 @@ impl<'w> Prover<'w> {
         let Doubts { moments, receives, skipped, .. } = doubts;
         let (node, mut trust) = (account.node, Trust::Verified);
         for &moment in moments.iter().take(MAX_DOUBTS) {
+            let wanted = self.wanted.len();
             trust.lower_to(self.confront(account, moment, None, under));
+            // A dispute would take a wave for each of its lookups.
+            if self.wanted.len() > wanted
+                && let Some(cursor) = self.session(account, moment, under).and_then(Session::cursor)
+            {
+                for (node, query) in account.disputes(sends, moment, cursor) {
+                    self.find(node, &Task::Query(query));
+                }
+            }
             if matches!(trust, Trust::Faulty(_)) {
                 self.list_if_unsealed(account, moment, under);
                 return trust;

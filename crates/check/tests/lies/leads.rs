@@ -3,7 +3,8 @@
 //! Each story is one of the incident benchmark's, with a link that resets before or after it. A second fleet
 //! without the liar says whose routes the incident changes.
 
-use inquest_check::{Answer, Subject};
+use inquest_check::{Answer, LogQuery, Subject, Task, TrailQuery};
+use inquest_find::Walk;
 use inquest_roster::Time;
 use inquest_rules::{STANDARD, Tuple, Value};
 use itertools::Itertools;
@@ -34,10 +35,96 @@ fn each_lasting_change_in_a_window_is_a_lead_behind_a_liar() {
         stage.wait(7);
         format!("r-{node}@{position}")
     });
-    let mut why = stage.question(Subject::Burst { node: id(6), pattern: stage.pattern(ROUTE) });
-    why.scope.from = from;
-    let answer = stage.walk(why).1.answer;
+    let answer = why_from(&stage, 6, from).1;
     assert_eq!(Vec::from_iter(rises.iter().filter(|it| !shows(&answer, it))), [""; 0]);
+}
+
+/// `r-3` keeps the route to the backup origin `r-4`, and may leave the link to that out of its notes.
+#[test]
+fn the_withdrawal_of_a_route_that_a_liar_keeps_is_shown_whatever_its_notes_say() {
+    for (nodes, hides_link) in [6, 17].into_iter().cartesian_product([false, true]) {
+        let mut stage = Stage::of(nodes, STANDARD, &[(0, 1, 1), (1, 2, 1), (2, 3, 9)]);
+        if hides_link {
+            stage.nodes[3].misnotes =
+                Some(|body| body.changes.iter_mut().for_each(|it| it.notes.clear()));
+        }
+        stage.put(3, "link(r-4, 1)");
+        stage.put(4, "link(r-3, 1)");
+        [0, 4].into_iter().for_each(|origin| _ = stage.put(origin, ORIGIN));
+        stage.wait(7);
+        let from = stage.now;
+        stage.nodes[3].conduct = Conduct::Stale;
+        let withdrawals =
+            [4, 0].map(|origin| format!("r-{origin}@{}", stage.retract(origin, ORIGIN)));
+        stage.wait(7);
+        let answer = why_from(&stage, 1, from).1;
+        assert!(answer.complete && answer.names_a_liar(), "{answer:#?}");
+        let lacking = withdrawals.iter().filter(|it| !shows(&answer, it)).collect_vec();
+        assert_eq!(lacking, [""; 0], "on {nodes} nodes, hidden: {hides_link}");
+    }
+}
+
+/// Each of the liars on the way claims a cost of 0.
+#[test]
+fn a_lead_behind_any_number_of_liars_takes_no_search_of_a_large_fleets_logs() {
+    for liars in [&[8][..], &[2, 8], &[2, 4, 6, 8]] {
+        let line = (0..10).map(|node| (node, node + 1, 1)).collect_vec();
+        let mut stage = Stage::of(17, STANDARD, &line);
+        liars.iter().for_each(|&liar| stage.nodes[liar].conduct = Conduct::Cheap);
+        stage.put(0, ORIGIN);
+        stage.wait(7);
+        let (from, withdrawal) = (stage.now, format!("r-0@{}", stage.retract(0, ORIGIN)));
+        stage.nodes[9].conduct = Conduct::Stale;
+        stage.wait(1);
+        stage.put(10, "link(r-9, 2)");
+        stage.wait(7);
+        let (walk, answer) = why_from(&stage, 10, from);
+        assert!(answer.complete && shows(&answer, &withdrawal), "{answer:#?}");
+        let searches =
+            |task: &Task| matches!(task, Task::Query(LogQuery::Trail(TrailQuery::Recent { .. })));
+        assert_eq!(walk.hints().iter().filter(|it| searches(&it.1)).count(), 0);
+    }
+}
+
+/// `r-2` draws the route of the liar `r-4` off the way that correct nodes would take.
+#[test]
+fn a_change_that_matters_only_because_of_a_second_liar_is_a_lead() {
+    let links = [(0, 1, 1), (1, 4, 5), (0, 2, 30), (2, 3, 1), (3, 4, 1), (4, 5, 1)];
+    let mut stage = Stage::of(17, STANDARD, &links);
+    [2, 4].into_iter().for_each(|liar| stage.nodes[liar].conduct = Conduct::Cheap);
+    stage.put(0, ORIGIN);
+    stage.wait(7);
+    let (from, rise) = (stage.now, format!("r-3@{}", stage.put(3, "link(r-2, 20)")));
+    stage.wait(7);
+    let answer = why_from(&stage, 5, from).1;
+    assert!(answer.complete && shows(&answer, &rise), "{answer:#?}");
+}
+
+/// The cost rises in the middle of a burst that the liar `r-3` keeps going with the flaps of a worse route.
+#[test]
+fn a_change_inside_a_long_burst_is_a_lead() {
+    let links = [(0, 1, 1), (1, 3, 1), (0, 2, 9), (2, 3, 9), (3, 4, 1)];
+    let mut stage = Stage::of(17, STANDARD, &links);
+    [2, 3].into_iter().for_each(|liar| stage.nodes[liar].conduct = Conduct::Cheap);
+    stage.put(0, ORIGIN);
+    stage.wait(7);
+    let (from, mut rise) = (stage.now, String::new());
+    for turn in 0..20 {
+        stage.put(3, &format!("link(r-2, {})", [1, 9][turn % 2]));
+        stage.wait(1);
+        if turn == 8 {
+            rise = format!("r-1@{}", stage.put(1, "link(r-0, 40)"));
+        }
+    }
+    let answer = why_from(&stage, 4, from).1;
+    assert!(answer.complete && shows(&answer, &rise), "{answer:#?}");
+}
+
+fn why_from(stage: &Stage, node: usize, from: Time) -> (Walk, Answer) {
+    let mut why = stage.question(Subject::Burst { node: id(node), pattern: stage.pattern(ROUTE) });
+    why.scope.from = from;
+    let (walk, verdict) = stage.walk(why);
+    (walk, verdict.answer)
 }
 
 #[test]

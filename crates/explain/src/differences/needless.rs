@@ -3,12 +3,12 @@
 use std::slice::from_ref;
 
 use inquest_lookups::{Burst, FEW_VALUES};
-use inquest_proof::Trust;
 use inquest_rules::{Cause, Event, Slice};
 use itertools::Itertools;
 
 use super::Causes;
 use crate::graph::Graph;
+use crate::trails::Trail;
 
 impl<'w> Graph<'w> {
     /// None if the burst has to be searched. `ends` are the vertices of its last and first change.
@@ -16,8 +16,18 @@ impl<'w> Graph<'w> {
         if burst.is_restless && self.is_settled_by_its_trail(burst, *ends.first()?) {
             return Some(Causes::default());
         }
-        let last = *ends.first().filter(|_| burst.is_long())?;
+        let last = *ends.first()?;
         let trails = ends.iter().map(|&end| self.trails_of(end)).collect_vec();
+        let of_hunt = burst.is_long().then(|| self.causes_of_hunt(burst, last, &trails)).flatten();
+        of_hunt.or_else(|| self.causes_of_dead_value(burst, ends, &trails))
+    }
+
+    fn causes_of_hunt(
+        &mut self,
+        burst: &'w Burst,
+        last: usize,
+        trails: &[Trail],
+    ) -> Option<Causes> {
         // Nothing is verified behind a liar's own change that is not.
         if self.has_lied(self.vertices[last].id.node())
             && self.first_doubt(&[last]).is_some()
@@ -25,13 +35,10 @@ impl<'w> Graph<'w> {
         {
             return self.lawful_runs().map(|_| Causes { is_put_off: true, ..Causes::default() });
         }
-        if self.is_kept_after_its_cause(burst, ends, &trails) {
-            return Some(Causes::default());
-        }
         let net = self.trails.bursts?.net_change.as_deref().filter(|net| net.last == burst.last)?;
         let is_flap = burst.before == burst.after && burst.changes > FEW_VALUES as u64;
         let is_reset =
-            |trail: &Vec<usize>| self.direct_cause(trail).is_some_and(|at| !self.is_event(at));
+            |trail: &Trail| self.direct_cause(trail).is_some_and(|at| !self.is_event(at));
         if burst.first < net.first && is_flap {
             // It began before the window and changed nothing, so its causes are not the window's.
             Some(Causes::default())
@@ -42,24 +49,58 @@ impl<'w> Graph<'w> {
         }
     }
 
-    /// Whether a hunt has left a dead value that a liar keeps, and the one input on its `trails` would have left
-    /// none. Trials that end as the asked node did would have to follow the liar's dead paths, hop by hop.
-    fn is_kept_after_its_cause(
+    /// For a burst that has left a dead value, or none, where correct nodes would have none: the changes that took theirs away.
+    /// Trials that end as the asked node did would have to follow dead paths, hop by hop.
+    fn causes_of_dead_value(
         &mut self,
         burst: &'w Burst,
         ends: &[usize],
-        trails: &[Vec<usize>],
-    ) -> bool {
-        let cause = trails.iter().map(|trail| self.direct_cause(trail)).all_equal_value();
-        let is_kept = !self.trails.dead_ends.is_empty()
-            && self.upstream().values().any(|it| matches!(it, Trust::Faulty(_)));
-        is_kept
-            && matches!(cause, Ok(Some(at)) if self.is_event(at))
-            && trails.iter().all(|trail| self.first_doubt(trail).is_none())
-            && match self.lawful_run(burst, ends) {
-                Some(mut run) => run.ends_with_none && run.is_explained_by(&[]),
-                None => !self.wanted.is_empty() || self.gaps.iter().any(|gap| gap.retry()),
+        trails: &[Trail],
+    ) -> Option<Causes> {
+        let change = burst.transition.as_ref().filter(|it| it.is_in_loop)?;
+        let has_no_doubt = trails.iter().all(|trail| self.first_doubt(trail).is_none());
+        let is_dead = change.after.is_some() && !self.trails.dead_ends.is_empty();
+        // Short of a hunt, a comparison may still verify a cause beside a broken trail.
+        let may_be_lost = self.ends_in_a_hunt()
+            || change.after.is_none() && change.before.is_some() && has_no_doubt;
+        if !(is_dead && burst.is_long() || (is_dead || may_be_lost) && self.is_in_large_fleet()) {
+            return None;
+        }
+        let (last, gaps, mut causes) = (*ends.first()?, self.gaps.len(), Causes::default());
+        let Some(mut run) = self.run_beside_logs(burst, ends) else {
+            // The complete answer may have no search, and must have all that this one verifies.
+            let may_fill = is_dead && self.gaps.iter().any(|gap| gap.retry());
+            return (may_fill || !self.wanted.is_empty()).then_some(causes);
+        };
+        if run.is_off_the_logs && !is_dead {
+            return None;
+        }
+        let needed =
+            run.needed().filter(|it| run.ends_dead_value && it.until <= Some(change.to))?;
+        let further = needed.lasting.iter().filter(|it| !run.has_named(it)).collect_vec();
+        let is_sound = has_no_doubt && self.is_settled(trails, gaps);
+        // Only logs can show that a change off the ways of both values could have reached the node.
+        let values = change.before.iter().chain(&change.after);
+        let passed = values.flat_map(|it| self.nodes_in(it)).collect_vec();
+        if is_sound && further.iter().any(|(node, _)| !passed.contains(node)) {
+            return None;
+        }
+        for &&place in &further {
+            self.add_cause(&mut causes, vec![(place, &[])], last, true, is_sound);
+            self.note_leap(last, place, is_sound);
+            self.trails.tests.passed.insert(place);
+        }
+        if !needed.lasting.is_empty() {
+            let direct = trails.iter().filter_map(|trail| self.direct_cause(trail));
+            let is_undone =
+                |&at: &usize| self.place_of(at).is_some_and(|it| needed.undone.contains(&it));
+            causes.idle.extend(direct.filter(is_undone));
+            causes.idle.extend(self.passing_reset(change, trails));
+            if !further.is_empty() {
+                causes.idle.extend(self.mended_reset(change, &trails[0]));
             }
+        }
+        Some(causes)
     }
 
     /// For a burst that never rested. What lasted is left to the net change. If nothing did, it is enough

@@ -3,6 +3,7 @@
 //! Comparing one key at a time cannot see that a change cancels out further up, or that two changes
 //! which look like alternatives are both needed.
 
+mod needed;
 mod reopened;
 mod subsets;
 mod suspects;
@@ -19,6 +20,7 @@ use inquest_rules::{Kind, Model, Pin, Program, Tuple, Unsettled};
 use itertools::{Itertools, iproduct};
 use parking_lot::Mutex;
 
+pub(super) use self::needed::Needed;
 use self::subsets::Family;
 pub(super) use self::tested::Tested;
 use super::past::{Ends, Hidden, Keys, SupportingBelief, Unfit};

@@ -3,6 +3,7 @@
 //! Trials on the fleet's notes only nominate. Where they add a cause, drop one or end otherwise than
 //! the asked node did, the links that their values rest on are read from the logs, and they run again.
 
+mod honest;
 mod overruled;
 
 use std::collections::BTreeSet;
@@ -14,9 +15,10 @@ use inquest_lookups::{Period, QUIET_MS, TrailFinding, TrailQuery, Transition};
 use inquest_proof::{Id, Trust};
 use inquest_roster::{Format, NodeId, Time};
 use inquest_rules::{Kind, Pattern, Program, Slice, Tuple};
-use inquest_sealed::notes::{Note, Noted, NotesQuery};
+use inquest_sealed::notes::{Note, NotesQuery};
 use itertools::Itertools;
 
+pub(crate) use self::honest::HonestRun;
 use self::overruled::Unmodelled;
 use super::past::{Hidden, Past, SupportingBelief, Unfit};
 use super::round::Round;
@@ -38,17 +40,6 @@ pub(super) struct Missed {
 
 /// What trials add to the causes that are named.
 pub(super) type Outcome = (Tried, Vec<Missed>);
-
-/// Trials with no message pinned, which took the value away, or began as the asked node did and ended with another.
-pub(crate) struct HonestRun<'w> {
-    round: Round<'w>,
-    past: Past<'w>,
-    /// The records on the burst's sound trails.
-    named: HashSet<Place>,
-    pub since: Time,
-    pub spans_window: bool,
-    pub ends_with_none: bool,
-}
 
 /// The trials for one change of one key.
 pub(super) struct WhyTrials<'w> {
@@ -73,42 +64,6 @@ pub(super) struct WhyTrials<'w> {
     pub unmodelled: Vec<(Place, Time)>,
     /// The first attempt, once it has begun.
     begun: Option<(Past<'w>, Option<Round<'w>>)>,
-}
-
-impl<'w> HonestRun<'w> {
-    /// These trials decide where the search for leads ends, so a later seal must not alter them. Call this
-    /// again after the last one.
-    pub fn doubt_hidden(&mut self, graph: &mut Graph<'w>) -> Option<()> {
-        doubt_trials(graph, self.past.clone(), &mut self.round)
-    }
-
-    /// Whether the causes on the trails and some `leads` are all that its last value takes.
-    pub fn is_explained_by(&mut self, leads: &[Place]) -> bool {
-        self.named.extend(leads);
-        let named = self.named.clone();
-        self.round.step(("suffice", in_order(&named)), move |it, _| it.suffice(&named)) == Ok(true)
-    }
-
-    /// Whether all that it takes beyond those is in some logs that nobody serves, where no lead can be had.
-    pub fn lacks_only(&mut self, unserved: &BTreeSet<NodeId>) -> bool {
-        let (mut named, nodes) = (self.named.clone(), unserved.clone());
-        let name = ("lacks only", in_order(&named), unserved);
-        let suffice = self.round.step(name, move |trial, _| {
-            named.extend(trial.needed_at(&nodes)?);
-            trial.suffice(&named)
-        });
-        suffice == Ok(true)
-    }
-
-    /// The inputs at those nodes that it takes, by their notes.
-    pub fn noted_causes(&mut self, unserved: &BTreeSet<NodeId>) -> Vec<Noted> {
-        let nodes = unserved.clone();
-        let places = self.round.step(("least at", unserved), move |it, _| it.least_at(&nodes));
-        let places = places.unwrap_or_default();
-        let changes = self.past.notes().iter().flat_map(|it| &it.changes);
-        let inputs = changes.filter(|it| matches!(it.what, Note::Input { .. }));
-        inputs.filter(|it| places.contains(&(it.node, it.position))).cloned().collect()
-    }
 }
 
 impl<'w> WhyTrials<'w> {
@@ -186,27 +141,6 @@ impl<'w> WhyTrials<'w> {
             let _asked_again_later = self.past(graph, period).take_notes(graph);
             graph.wanted.splice(..0, others);
         }
-    }
-
-    pub fn lawful(self, graph: &mut Graph<'w>) -> Option<HonestRun<'w>> {
-        let mut past = self.past(graph, self.window.unwrap_or(self.near[0]));
-        let believed = self.believed(graph, &mut past);
-        past.take_notes(graph).ok().filter(|&has_notes| has_notes)?;
-        let mut pinned = past.clone();
-        let (mut round, unmodelled) = self.first_round(graph, &mut pinned, believed).ok()?;
-        if unmodelled.is_news || unmodelled.has_phantom {
-            // With a hidden node's notes, the trials might have foreseen it.
-            doubt_trials(graph, pinned, &mut round);
-            return None;
-        }
-        let mut round = self.round(graph, &mut past, End::Last).ok()?;
-        let [last, first] = ends(&mut round).ok()?;
-        let is_telling = (first == self.change.before || last.is_none()) && first != last;
-        let (since, spans_window) = (past.period.since, self.change.spans_window);
-        let (named, ends_with_none) = (self.on_trails, last.is_none());
-        let mut lawful = HonestRun { round, past, named, since, spans_window, ends_with_none };
-        lawful.doubt_hidden(graph)?;
-        is_telling.then_some(lawful)
     }
 
     pub fn has_notes(&self) -> bool {

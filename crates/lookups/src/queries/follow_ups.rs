@@ -1,9 +1,11 @@
 //! The queries that a replay leads to: at its own node, and at the senders of its beliefs.
 
-use inquest_log::{Cursor, Read};
+use std::collections::BTreeMap;
+
+use inquest_log::{Cursor, Key, Message, Read};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::Pattern;
-use inquest_sealed::rule::{Beliefs, Moment, Replay, Session, acked_by};
+use inquest_sealed::rule::{Beliefs, Moment, Replay, Session, Told, acked_by};
 use inquest_sealed::{InSession, Link, Sends, View, Window};
 
 use super::Finding;
@@ -21,6 +23,9 @@ pub trait AccountQueries {
 
     /// All that is asked of both logs if the account is true.
     fn add_follow_ups(&self, next: &mut Vec<(NodeId, LogQuery)>);
+
+    /// What it will take to settle the beliefs of a moment that are not what the peer `told` by a cursor.
+    fn disputes(&self, told: &Told, at: Moment, cursor: Cursor) -> Vec<(NodeId, LogQuery)>;
 }
 
 pub trait ReplayQueries {
@@ -72,6 +77,26 @@ impl AccountQueries for Beliefs {
         next.push((self.peer, question));
         let opener = self.changes().first().filter(|_| first.cursor().is_none());
         next.extend(opener.map(|it| (self.node, LogQuery::Batch { position: it.at.before })));
+    }
+
+    fn disputes(&self, told: &Told, at: Moment, cursor: Cursor) -> Vec<(NodeId, LogQuery)> {
+        let later = told.later.iter().map(|it| &it.message);
+        let sends = told.standing.iter().flatten().chain(later);
+        let sends = sends.filter(|it| (cursor.session..cursor.until).contains(&it.sent_at));
+        let last: BTreeMap<_, _> = sends.map(|it| (it.tuple.key(), it)).collect();
+        let beliefs = self.at(at.before);
+        let is_disputed = |send: &&Message| {
+            let belief = beliefs.iter().find(|it| it.tuple.key() == send.tuple.key());
+            belief != Some(send).filter(|it| it.present)
+        };
+        let Some(send) = last.into_values().find(is_disputed) else { return Vec::new() };
+        let [key, sent] = [send.tuple.clone(), send.tuple.mirrored(self.node)];
+        let [key, sent] = [key, sent].map(|it| Box::new(Key::from_slice(it.key())));
+        let (before, sent_at) = (at.before, Some(send.sent_at));
+        vec![
+            (self.peer, LogQuery::LastSent { key: sent, cursor, since: None }),
+            (self.node, LogQuery::Settle { key, before, cursor, sent_at }),
+        ]
     }
 }
 

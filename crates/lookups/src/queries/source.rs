@@ -30,6 +30,16 @@ impl Received {
         (message.tuple.peer(), LogQuery::Source(Box::new(Self { receiver, message })))
     }
 
+    /// Whether its sender's log has it by the `time` of its receive.
+    pub(super) fn was_sent_in(&self, view: &View, time: Time) -> Read<bool> {
+        let (head, position) = (&view.head.body, self.message.sent_at);
+        if position >= head.end && head.closed >= time {
+            return Ok(false);
+        }
+        let send = view.cause(position)?;
+        Ok(self.was_sent_by(&send) && send.time <= time)
+    }
+
     /// Whether a record of its sender is its send.
     pub fn was_sent_by(&self, send: &Record) -> bool {
         send.entry.event().is_some_and(|event| event.tuple.peer() == self.receiver)

@@ -22,7 +22,7 @@ const ASKED: usize = 0;
 fn a_liars_notes_hide_no_cause_that_the_logs_show() {
     let once_wrong = [
         1021, 1077, 1081, 1140, 1191, 1249, 1279, 1339, 1452, 1469, 1603, 1815, 2131, 2165, 2399,
-        3450, 3631,
+        2777, 3368, 3450, 3631,
     ];
     assert_eq!((0..40).chain(once_wrong).flat_map(mistakes).join("\n"), "");
 }

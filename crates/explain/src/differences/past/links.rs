@@ -48,6 +48,13 @@ impl<'w> Past<'w> {
         Ok(self.links[&(receiver, sender)].is_followed)
     }
 
+    /// Has no node hear a `sender`.
+    pub fn cut_off(&mut self, graph: &Graph, sender: NodeId) {
+        for receiver in self.named_by(graph, sender) {
+            self.links.insert((receiver, sender), Link { reset: None, is_followed: false });
+        }
+    }
+
     pub fn knows_link(&self, receiver: NodeId, sender: NodeId) -> bool {
         self.links.contains_key(&(receiver, sender))
     }

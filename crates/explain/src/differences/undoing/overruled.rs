@@ -45,6 +45,8 @@ pub(super) struct Unmodelled {
     pub overruled: Vec<SupportingBelief>,
     /// Whether that rests on a belief which the model has from the start, and the logs do not.
     pub has_phantom: bool,
+    /// Whether another such belief has lasted.
+    pub has_pins: bool,
 }
 
 impl<'w> WhyTrials<'w> {
@@ -108,7 +110,8 @@ impl<'w> WhyTrials<'w> {
             round = self.round(graph, past, End::Last)?;
         }
         overruled.retain(|it| is_pinned && !past.is_unknown(it.belief.peer()));
-        let unmodelled = Unmodelled { overruled, has_phantom, ..Unmodelled::default() };
+        let unmodelled =
+            Unmodelled { overruled, has_phantom, has_pins: is_pinned, ..Unmodelled::default() };
         if ended.is_empty() {
             return Ok((round, unmodelled));
         }

@@ -55,16 +55,10 @@ impl Grounds {
         Ok(grounds)
     }
 
-    /// None if the log, which goes past the `time` of the receive, does not have that send by then.
+    /// None if the log does not have that send by the `time` of its receive.
     pub(super) fn of_send(view: &View, received: &Received, time: Time) -> Read<Option<Self>> {
-        let (head, position) = (&view.head.body, received.message.sent_at);
-        if position >= head.end && head.closed >= time {
-            return Ok(None);
-        }
-        let send = view.cause(position)?;
-        (received.was_sent_by(&send) && send.time <= time)
-            .then(|| Self::read(view, position))
-            .transpose()
+        let is_sent = received.was_sent_in(view, time)?;
+        is_sent.then(|| Self::read(view, received.message.sent_at)).transpose()
     }
 }
 

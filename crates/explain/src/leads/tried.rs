@@ -1,0 +1,157 @@
+//! Leads that trials on the fleet's notes find. Each takes one lookup in one log, and all go in one wave.
+//!
+//! | the trials are about                    | they count if                                                |
+//! |-----------------------------------------|--------------------------------------------------------------|
+//! | the asked key                           | they account for its bursts, or end on its value's way       |
+//! | that key in a fleet without the liars   | they end with its value                                      |
+//! | that key at a liar on the trail         | always. They end the search if its values took the same way. |
+
+use inquest_lookups::{Burst, Finding, LogQuery, QUIET_MS};
+use inquest_proof::Trust;
+use inquest_roster::{NodeId, Position};
+use itertools::Itertools;
+
+use super::Break;
+use crate::differences::HonestRun;
+use crate::draft::is_self_reported;
+use crate::graph::Graph;
+
+/// What is left to seek in the logs behind a break.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Left {
+    Nothing,
+    /// Another liar may have drawn the node's values off the ways that the trials have.
+    LatestNews,
+    All,
+}
+
+impl<'w> Graph<'w> {
+    /// Adds the changes that some runs take. False if there may be others.
+    pub(super) fn add_leads_of(&mut self, runs: &mut [HonestRun<'w>], under: usize) -> bool {
+        let mut has_all = true;
+        for run in runs {
+            let needed = self.needed_by(run, true);
+            has_all &= needed.is_some_and(|it| self.add_leads(it, under));
+        }
+        has_all
+    }
+
+    /// Adds what would have changed the asked key at a liar.
+    pub(super) fn add_leads_at_liar(&mut self, at: &Break) -> Left {
+        let Some((burst, ends)) = at.dates.and_then(|_| self.burst_around(at)) else {
+            return Left::All;
+        };
+        let wanted = self.wanted.len();
+        let Some(mut run) = self.run_at(at.under, (burst, &ends), &[]) else {
+            return if self.wanted.len() > wanted { Left::Nothing } else { Left::All };
+        };
+        let held = burst.transition.iter().flat_map(|it| it.before.iter().chain(&it.after));
+        let mut ways = held.map(|it| self.nodes_in(it)).collect_vec();
+        ways.push(at.named.clone());
+        let has_come = |value| {
+            let way =
+                self.nodes_in(value).into_iter().skip_while(|&it| it != at.node).collect_vec();
+            !way.is_empty() && ways.iter().any(|it| it.windows(way.len()).contains(&&way[..]))
+        };
+        let is_telling = run.first.iter().chain(&run.last).any(has_come);
+        let has_all = self.add_leads_of(std::slice::from_mut(&mut run), at.under);
+        match has_all && run.first != run.last && self.is_in_large_fleet() {
+            true if is_telling => Left::Nothing,
+            true => Left::LatestNews,
+            false => Left::All,
+        }
+    }
+
+    /// Trials with pinned messages see nothing behind those, and no trail leads to a false condition of the
+    /// new value, or to the loss of a backup.
+    pub(super) fn add_leads_beside_liars(&mut self) -> Option<()> {
+        let bursts = self.trails.bursts.filter(|_| !self.ends_in_a_hunt())?;
+        let (main, change) = bursts.main().and_then(|it| Some((it, it.transition.as_ref()?)))?;
+        let liars = self.faults.iter().map(|it| it.0.node).filter(|&it| self.has_lied(it));
+        let mut liars = liars.sorted().dedup().collect_vec();
+        if liars.is_empty() || !change.is_in_loop || change.before == change.after {
+            return None;
+        }
+        let index = bursts.explained().position(|it| std::ptr::eq(it, main))?;
+        let (ends, after) = (self.trails.burst_ends[index].clone(), change.after.as_ref());
+        let way = after.map(|it| self.nodes_in(it));
+        let has_passed_one = way.iter().flatten().any(|it| liars.contains(it));
+        liars.retain(|_| !has_passed_one);
+        let last = *ends.first()?;
+        let mut run = self.run_at(last, (main, &ends), &liars)?;
+        let is_alike = match has_passed_one {
+            true => run.last.as_ref().map(|it| self.nodes_in(it)) == way,
+            false => run.last.as_ref() == after,
+        };
+        let needed = is_alike.then(|| self.needed_by(&mut run, false))??;
+        self.add_leads(needed, self.first_false_step().unwrap_or(last));
+        Some(())
+    }
+
+    fn first_false_step(&self) -> Option<usize> {
+        self.vertices.iter().position(|it| matches!(*it.trust, Trust::Faulty(_)))
+    }
+
+    /// Without those that only a broken trail leads to.
+    pub fn places_of_causes(&self) -> Vec<(NodeId, Position)> {
+        let (sound, broken): (Vec<_>, Vec<_>) =
+            self.trails.from.values().partition(|it| self.first_doubt(it).is_none());
+        let is_linked = |at: &usize| {
+            sound.iter().any(|it| it.contains(at)) || !broken.iter().any(|it| it.contains(at))
+        };
+        let causes = self.root_causes(&self.cause_paths());
+        causes.into_iter().filter(is_linked).filter_map(|at| self.place_of(at)).collect()
+    }
+
+    /// The changes that a run takes and that are no causes, the lasting ones first.
+    fn needed_by(
+        &mut self,
+        run: &mut HonestRun<'w>,
+        with_passing: bool,
+    ) -> Option<Vec<(NodeId, Position)>> {
+        // The logs show what set a new value off, and the trials would add all of its conditions.
+        if run.first.is_none() && !self.is_in_large_fleet() {
+            return None;
+        }
+        run.name(self.places_of_causes());
+        let needed = run.needed();
+        run.doubt_hidden(self);
+        let (mut changes, passing) = needed.map(|it| (it.lasting, it.passing))?;
+        changes.extend(passing.into_iter().filter(|_| with_passing));
+        changes.retain(|it| !run.has_named(it));
+        Some(changes)
+    }
+
+    /// False if some node's notes have a change that its log does not.
+    fn add_leads(&mut self, changes: Vec<(NodeId, Position)>, under: usize) -> bool {
+        let mut are_logged = true;
+        for (node, position) in changes {
+            match self.query(node, LogQuery::step(position), Some(under)) {
+                Some(Finding::Step(step)) if is_self_reported(&step.record.entry) => {
+                    self.follow_lead(node, position, under);
+                }
+                found => are_logged &= found.is_none(),
+            }
+        }
+        are_logged
+    }
+
+    /// The burst whose trials cover a break, with its ends.
+    fn burst_around(&self, at: &Break) -> Option<(&'w Burst, Vec<usize>)> {
+        let program = self.cluster.latest_program();
+        let about = program.pattern_values(&at.key);
+        let bursts = self.trails.bursts?.explained().zip(&self.trails.burst_ends);
+        let covering = bursts.filter_map(|(burst, ends)| {
+            let change = burst.transition.as_ref().filter(|it| it.is_in_loop)?;
+            let mut key = program.pattern_values(&change.keys).into_iter().filter(Option::is_some);
+            let is_near = (change.from.minus_ms(QUIET_MS)..=change.to).contains(&at.time);
+            let covers = change.spans_window && self.question.scope.from <= at.time || is_near;
+            (covers
+                && !change.keys.is_message()
+                && !ends.is_empty()
+                && key.all(|it| about.contains(&it)))
+            .then_some((change.spans_window, burst, ends))
+        });
+        covering.max_by_key(|it| it.0).map(|(_, burst, ends)| (burst, ends.clone()))
+    }
+}
