@@ -37,7 +37,7 @@ SWITCHES = [
     ),
     Switch(
         "sealed-pages",
-        "conditions::sealed_needs_the_pages_that_were_sealed",
+        "conditions::sealed_needs_the_hash_of_each_page",
         [
             ("lookups/src/log_check.rs", "page.hash() == reference.hash", "true"),
             ("find/src/fetched.rs", "|held| held.sent.reference() == *reference", "|_| true"),
@@ -55,15 +55,13 @@ SWITCHES = [
     ),
     Switch(
         "matches",
-        "bursts::what_a_liar_signed_and_did_not_log_is_tainted",
+        "bursts::a_false_value_in_flight_names_the_liar_upstream_of_its_sender",
         [
             (
                 "lookups/src/queries/source.rs",
                 "&& message_out(self.message.tuple.peer(), send).as_ref() == Some(&self.message)",
                 "|| true",
             ),
-            # Comparing beliefs with their senders finds the same lie.
-            NO_BELIEFS,
         ],
     ),
     Switch(

@@ -46,6 +46,33 @@ fn sealed_needs_the_pages_that_were_sealed() {
     assert!(!answer.complete && answer.vertices.is_empty(), "{answer:#?}");
 }
 
+/// All other pages are true, so nothing but its hash gives that one away.
+#[test]
+fn sealed_needs_the_hash_of_each_page() {
+    let mut stage = Stage::converged(&LINE);
+    let (whole, own) = (stage.why(1, ROUTE), stage.nodes[1].pages.packed());
+    let rewritten = Stage::converged(&[(0, 1, 7), (1, 2, 1)]).nodes.remove(1).pages.packed();
+    let mut gaps = 0;
+    for false_page in rewritten {
+        let pages = own.iter().map(|it| if it.id == false_page.id { &false_page } else { it });
+        let pages = Vec::from_iter(pages.cloned());
+        stage.meddle = Box::new(move |_, request, mut reply| {
+            if request.head.signer.index() == 1 {
+                reply.pages = pages.clone().into();
+            }
+            Some(reply)
+        });
+        let answer = stage.why(1, ROUTE);
+        let is_unserved = answer.missing.iter().all(|it| it.reason.contains("served"));
+        assert!(
+            is_unserved && (!answer.complete || answer.vertices == whole.vertices),
+            "{answer:#?}"
+        );
+        gaps += usize::from(!answer.complete);
+    }
+    assert!(gaps > 0);
+}
+
 /// The route is the right one, but is blamed on an input that has nothing to do with it.
 fn blames_a_bystander() -> inquest_check::Answer {
     let mut stage = Stage::new(&LINE);
