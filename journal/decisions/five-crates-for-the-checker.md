@@ -37,14 +37,15 @@ Whatever crossed a crate had to become `pub`, and so reached the finder and the 
 
 The last two are checked at run time. Private fields would have done it at compile time, at the cost of an accessor in some 2,000 places.
 
-`tools/switch-off-checks.py` had named files that were gone since before 0.5.0.
+`tools/switch-off-checks.py` had stopped working, since the lines that it patches had moved. Once mended, it showed that the test of page hashes passed without any check of them. A new test swaps one page at a time.
 
 ## What was not reached
 
 | aim | state |
 |---|---|
 | A kernel under 5,000 lines | `proof` has 6,900, or 5,600 without comments and blank lines. `kernel/` and `prover/` have 2,600. About 250 more serve only the search. The rest decides a status, a gap or a fault, so moving it out would only hide it. |
-| Fewer lines than `check` had in 0.5.0 (48,845) | About 60,000. The growth is features: the tests of causes, deadlines, the fleet's notes, cut-offs and observed tables. A search for shared runs of 8 lines found none in these crates but one pair within a file. |
+| Fewer lines than `check` had in 0.5.0 (48,845) | About 60,000. The growth is features: the tests of causes, deadlines, the fleet's notes, cut-offs and observed tables. A search for shared runs of 8 lines found no copied logic in these crates. A search for public items that nothing names found two dead functions, both in `roster`. |
+| No import circle of over ten files | One is left, of 33 files in `explain`. They all extend `Graph`, which holds each search's state. Moving those 25 structs to files of their own would end the circle of imports and not that of calls, and would open about 70 private fields to the crate. So it was left. The cure is a type for each verb's search that borrows the graph, as `observed::Inquiry` does. |
 | One `World` for all what-ifs | Not built. See below. |
 
 Three of the seven what-ifs already run on `rules::Model`: the trials of `why` (a script of changes over a period), the runner of `why-not` (edits to the state at one time, loaded as they are needed) and the

@@ -49,17 +49,19 @@ fn sealed_needs_the_pages_that_were_sealed() {
 /// All other pages are true, so nothing but its hash gives that one away.
 #[test]
 fn sealed_needs_the_hash_of_each_page() {
+    let other = Stage::converged(&[(0, 1, 7), (1, 2, 1)]);
+    let subject = Subject::Why { node: id(1), pattern: other.pattern(ROUTE), change: None };
+    let mut rewritten = Vec::new();
+    other.walk(other.question(subject)).0.edited_proof(|node, it| {
+        rewritten.extend(it.pages.iter().filter(|_| node == id(1)).cloned());
+    });
     let mut stage = Stage::converged(&LINE);
-    let (whole, own) = (stage.why(1, ROUTE), stage.nodes[1].pages.packed());
-    let rewritten = Stage::converged(&[(0, 1, 7), (1, 2, 1)]).nodes.remove(1).pages.packed();
-    let mut gaps = 0;
+    let (whole, mut gaps) = (stage.why(1, ROUTE), 0);
     for false_page in rewritten {
-        let pages = own.iter().map(|it| if it.id == false_page.id { &false_page } else { it });
-        let pages = Vec::from_iter(pages.cloned());
         stage.meddle = Box::new(move |_, request, mut reply| {
-            if request.head.signer.index() == 1 {
-                reply.pages = pages.clone().into();
-            }
+            let is_it = |id| id == false_page.id && request.head.signer.index() == 1;
+            let pages = reply.pages.iter().map(|it| if is_it(it.id) { &false_page } else { it });
+            reply.pages = Vec::from_iter(pages.cloned()).into();
             Some(reply)
         });
         let answer = stage.why(1, ROUTE);
@@ -67,6 +69,9 @@ fn sealed_needs_the_hash_of_each_page() {
         assert!(
             is_unserved && (!answer.complete || answer.vertices == whole.vertices),
             "{answer:#?}"
+        );
+        assert!(
+            answer.vertices.iter().all(|it| whole.vertices.iter().any(|own| own.tuple == it.tuple))
         );
         gaps += usize::from(!answer.complete);
     }

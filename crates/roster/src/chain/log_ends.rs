@@ -12,15 +12,6 @@ impl Rosters {
         self.versions.iter().filter_map(|version| version.log_end(node)).max()
     }
 
-    /// If `version` excludes the node, the head that was sealed as it was taken out, and when that closed.
-    /// That can be from before a readmission: no head is noted while the notaries lack an earlier one.
-    pub fn noted_head(&self, node: NodeId, version: u32) -> Option<(NotedHead, Time)> {
-        self.excludes(node, version).then_some(())?;
-        let until = self.versions.get(..=version as usize)?.iter().rev();
-        let mut notes = until.flat_map(|it| &it.notes.log_ends);
-        notes.find_map(|&(it, end, head)| Some((head.filter(|_| it == node)?, end)))
-    }
-
     /// Every head of the node's log that a version has noted, and when it closed. The earliest comes first.
     pub fn noted_heads(&self, node: NodeId) -> impl DoubleEndedIterator<Item = (NotedHead, Time)> {
         let notes = self.versions.iter().flat_map(|it| &it.notes.log_ends);
