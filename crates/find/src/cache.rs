@@ -1,12 +1,14 @@
 //! What walks share.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use inquest_check::{Basis, Certified, Finished, Task};
 use inquest_log::{Hashed, PageId};
 use inquest_roster::{Hash, NodeId};
 
-/// Pages of one log that were read together. They are cached and evicted as one.
+use crate::{Place, Places};
+
+/// Pages of one log that were first read together. They are cached and evicted as one.
 pub type PageList = Vec<Hashed>;
 
 /// Pages, statements and findings that outlive one walk. The verifier takes only those that fit.
@@ -14,6 +16,11 @@ pub trait Cache: Send + Sync {
     fn page(&self, log: NodeId, id: PageId) -> Option<Hashed>;
 
     fn keep_pages(&self, log: NodeId, pages: Arc<PageList>);
+
+    /// Where it has each of these very pages, if anywhere.
+    fn places(&self, _log: NodeId, pages: &[Hashed]) -> Vec<Option<Place>> {
+        vec![None; pages.len()]
+    }
 
     /// The ids of up to so many of a log's pages, the highest, in order.
     fn latest_ids(&self, _log: NodeId, _most: usize) -> Vec<PageId> {
@@ -34,7 +41,7 @@ pub trait Cache: Send + Sync {
 pub struct Kept {
     pub finished: Arc<Finished>,
     /// The pages that a proof needs for it, and perhaps a few more. It is of no use once they are gone.
-    pub pages: Weak<PageList>,
+    pub pages: Arc<Places>,
 }
 
 /// A cache without the blocks that a seal lists as lost. An asker that had read some of them would
@@ -49,6 +56,10 @@ impl Cache for Surviving {
 
     fn keep_pages(&self, log: NodeId, pages: Arc<PageList>) {
         self.0.keep_pages(log, pages);
+    }
+
+    fn places(&self, log: NodeId, pages: &[Hashed]) -> Vec<Option<Place>> {
+        self.0.places(log, pages)
     }
 
     fn latest_ids(&self, log: NodeId, most: usize) -> Vec<PageId> {

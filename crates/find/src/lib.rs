@@ -13,6 +13,7 @@ mod family;
 mod fetched;
 mod have;
 mod job;
+mod needed;
 mod order;
 mod outlet;
 mod path;
@@ -27,6 +28,7 @@ pub use count::{CountRequest, Counted, Counts, KEYS_PER_TABLE, KeyCount, count, 
 pub use dense::Call;
 pub use family::{Family, Wanted};
 pub use job::{Job, Progress, keepers};
+pub use needed::{Place, Places};
 pub use outlet::Outlet;
 pub use path::Hop;
 pub use serve::{MAX_REPLY_BYTES, QUERIES, Reply, Request, serve, serve_until};

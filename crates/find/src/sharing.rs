@@ -11,6 +11,7 @@ use inquest_roster::NodeId;
 use parking_lot::Mutex;
 
 use crate::fetched::Unpacked;
+use crate::needed::Needed;
 use crate::{Cache, Job, Kept, PageList};
 
 /// More than this many at a time would weigh down the proofs of other questions.
@@ -36,10 +37,10 @@ pub(crate) struct Shelf<'a> {
 /// Gets a job done while the verdict waits, or drops it.
 pub type Fetch<'a> = &'a (dyn Fn(Job) -> Option<Job> + Sync);
 
-/// The pages that a proof needs for findings that no job of its walk has run. Each list is under its address.
+/// The pages that a proof needs for findings that no job of its walk has run. Each set is under its address.
 #[derive(Default)]
 pub(crate) struct Vouched {
-    lists: HashMap<usize, Arc<PageList>>,
+    sets: HashMap<usize, Needed>,
     told: HashSet<usize>,
 }
 
@@ -62,7 +63,7 @@ impl AtHand for Shelf<'_> {
         let finished = Arc::new(log.run_alone(task, &touched)?);
         let pages = match cache.filter(|_| self.is_shared) {
             Some(cache) => share(&**cache, node, list(&touched), [finished.clone()]),
-            None => list(&touched).into(),
+            None => Needed::apart(list(&touched)),
         };
         self.needed.lock().entry(node).or_default().add(pages);
         Some(finished)
@@ -81,9 +82,9 @@ impl AtHand for Shelf<'_> {
         let touched = Touched::new(&job.pages);
         let finished = self.verifier.open(node).filter(|_| job.check.is_open());
         let finished = finished.and_then(|log| log.run_alone(task, &touched));
-        let finished = finished
-            .map(Arc::new)
-            .inspect(|_| self.needed.lock().entry(node).or_default().add(list(&touched).into()));
+        let finished = finished.map(Arc::new).inspect(|_| {
+            self.needed.lock().entry(node).or_default().add(Needed::apart(list(&touched)))
+        });
         drop(touched);
         self.errands.lock().push(job);
         finished
@@ -105,26 +106,28 @@ impl Pages for Cached<'_> {
 
 impl Vouched {
     pub fn pages(&self) -> impl Iterator<Item = &Hashed> {
-        self.lists.values().flat_map(|pages| pages.iter())
+        self.sets.values().flat_map(Needed::pages)
     }
 
-    /// Those of the lists that are new since the last call.
+    /// Those of the sets that are new since the last call.
     pub fn take_news(&mut self) -> impl Iterator<Item = &Hashed> {
-        let new = self.lists.iter().filter(|(address, _)| self.told.insert(**address));
-        new.flat_map(|(_, pages)| pages.iter())
+        let new = self.sets.iter().filter(|(address, _)| self.told.insert(**address));
+        new.flat_map(|(_, set)| set.pages())
     }
 
     pub fn append(&mut self, other: Self) {
-        self.lists.extend(other.lists);
+        self.sets.extend(other.sets);
     }
 
-    fn add(&mut self, pages: Arc<PageList>) {
-        self.lists.insert(Arc::as_ptr(&pages).addr(), pages);
+    fn add(&mut self, pages: Needed) {
+        self.sets.insert(Arc::as_ptr(&pages.places).addr(), pages);
     }
 
     /// The finding, unless its pages are gone.
     fn take(&mut self, Kept { finished, pages }: Kept) -> Option<Arc<Finished>> {
-        self.add(pages.upgrade()?);
+        if !self.sets.contains_key(&Arc::as_ptr(&pages).addr()) {
+            self.add(Needed::at(pages)?);
+        }
         Some(finished)
     }
 }
@@ -159,17 +162,16 @@ impl Job {
 pub(crate) fn share(
     cache: &dyn Cache,
     log: NodeId,
-    mut pages: PageList,
-    findings: impl IntoIterator<Item = Arc<Finished>>,
-) -> Arc<PageList> {
-    Hashed::gather(&mut pages);
-    let pages = Arc::new(pages);
-    cache.keep_pages(log, pages.clone());
+    pages: PageList,
+    findings: impl IntoIterator<Item = Arc<Finished>, IntoIter: ExactSizeIterator>,
+) -> Needed {
+    let (needed, findings) = (Needed::cached(cache, log, pages), findings.into_iter());
+    let each = needed.places.bytes() / findings.len().max(1);
     for finished in findings {
         let (basis, task, bytes) = (finished.basis(), finished.task().clone(), finished.bytes());
-        cache.keep(basis, task, Kept { finished, pages: Arc::downgrade(&pages) }, bytes);
+        cache.keep(basis, task, Kept { finished, pages: needed.places.clone() }, bytes + each);
     }
-    pages
+    needed
 }
 
 fn list(touched: &Touched<impl Pages>) -> PageList {

@@ -5,7 +5,7 @@ mod pages;
 use std::sync::Arc;
 
 use inquest_check::{Basis, Task};
-use inquest_find::{Kept, PageList};
+use inquest_find::{Kept, PageList, Place};
 use inquest_log::{Hashed, PageId};
 use inquest_roster::{Hash, NodeId};
 use quick_cache::sync::Cache;
@@ -63,6 +63,10 @@ impl inquest_find::Cache for Shared {
         self.pages.keep(log, pages);
     }
 
+    fn places(&self, log: NodeId, pages: &[Hashed]) -> Vec<Option<Place>> {
+        self.pages.places(log, pages)
+    }
+
     fn latest_ids(&self, log: NodeId, most: usize) -> Vec<PageId> {
         self.pages.latest_ids(log, most)
     }
@@ -73,7 +77,7 @@ impl inquest_find::Cache for Shared {
 
     fn get(&self, basis: Basis, task: &Task) -> Option<Kept> {
         let (kept, _) = self.findings.get(&Borrowed(basis, task))?;
-        self.pages.note_use(&kept.pages);
+        kept.pages.lists().for_each(|list| self.pages.note_use(list));
         Some(kept)
     }
 

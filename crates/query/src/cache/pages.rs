@@ -6,9 +6,10 @@
 use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
-use inquest_find::PageList;
+use inquest_find::{PageList, Place};
 use inquest_log::{Hashed, PageId};
 use inquest_roster::NodeId;
+use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -56,8 +57,29 @@ impl PageCache {
         Some(list.upgrade()?[*place].clone())
     }
 
+    /// Puts off the eviction of their lists.
+    pub fn places(&self, log: NodeId, pages: &[Hashed]) -> Vec<Option<Place>> {
+        let index = self.index(log);
+        let index = index.lock();
+        let find = |page: &Hashed| {
+            let (list, at) = index.places.get(&page.packed().id)?;
+            let list = list.upgrade().filter(|list| list[*at].reference() == page.reference())?;
+            Some((list, u32::try_from(*at).ok()?))
+        };
+        let places = pages.iter().map(find).collect_vec();
+        drop(index);
+        let lists = places.iter().flatten().map(|(list, _)| Arc::as_ptr(list).addr()).dedup();
+        lists.for_each(|address| _ = self.lists.get(&address));
+        places
+    }
+
+    fn index(&self, log: NodeId) -> Arc<Mutex<Index>> {
+        let known = self.indexes.read().get(&log).cloned();
+        known.unwrap_or_else(|| self.indexes.write().entry(log).or_default().clone())
+    }
+
     pub fn latest_ids(&self, log: NodeId, most: usize) -> Vec<PageId> {
-        let Some(index) = self.indexes.read().get(&log).cloned() else { return Vec::new() };
+        let index = self.index(log);
         let Index { places, ids } = &mut *index.lock();
         let ids = ids.get_or_insert_with(|| places.keys().copied().collect());
         ids.sort();
@@ -65,8 +87,7 @@ impl PageCache {
     }
 
     pub fn keep(&self, log: NodeId, pages: Arc<PageList>) {
-        let known = self.indexes.read().get(&log).cloned();
-        let index = known.unwrap_or_else(|| self.indexes.write().entry(log).or_default().clone());
+        let index = self.index(log);
         index.lock().add(&pages);
         let bytes = pages.iter().map(|page| (page.packed().bytes.len() + ENTRY_BYTES) as u64).sum();
         self.lists.insert(Arc::as_ptr(&pages).addr(), Arc::new(Indexed { pages, index, bytes }));
@@ -113,6 +134,17 @@ mod tests {
     use inquest_log::{Packed, Page};
 
     use super::*;
+
+    #[test]
+    fn a_page_has_a_place_only_if_the_cache_has_that_very_page() {
+        let (cache, log) = (PageCache::new(1 << 20), NodeId(7));
+        let page = |(block, byte)| {
+            Hashed::of(&Page::unpack(&Packed::new(PageId::new(block, 0), &[4, byte])).unwrap())
+        };
+        cache.keep(log, Vec::from([(1, 0), (2, 0)].map(page)).into());
+        let places = cache.places(log, &[(2, 0), (1, 9), (3, 0)].map(page));
+        assert!(places.iter().map(|it| it.as_ref().map(|it| it.1)).eq([Some(1), None, None]));
+    }
 
     #[test]
     fn evicted_pages_leave_the_index() {
