@@ -36,7 +36,7 @@
   The links still cost each new window about 7 ms on 2,400 nodes. `ignored_inputs::sweep` was not run again after its last fix.
 - Notes: after a `recover` of a cluster that was founded before roster format 5, earlier notes are held against records, so an answer can newly name a liar whose false notes it had taken as its word.
   `why` at a liar does not show as a lead the loss of its backup route, if that came over a second before its false step.
-- The [kernel](decisions/a-kernel-that-checks-drafts.md) runs no trials, so a draft can link a bystander of the same prefix or job. The lists of observed tables are still the search's.
+- The [kernel](decisions/a-kernel-that-checks-drafts.md) runs no trials, so a draft can link a bystander of the same prefix or job, which then stays untested. The lists of observed tables are still the search's.
   Its boundary is module privacy and not a crate, the files that implement `Prover` have about 5,900 lines, and its CPU cost has not been measured.
 - Older saved answers: six true ones of 0.4.0 that were confirmed are now `REVISED`, while twelve that were not now pass. `crates/check/tests/lies/older/refused.txt` lists them, with 23 of 0.5.0.
   The notes on an older answer's absences, sends, resets and effects are its saver's word. In the 23 of `unrefuted.txt`, so is a wrong cause.

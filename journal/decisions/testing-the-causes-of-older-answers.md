@@ -29,7 +29,8 @@ The tests run beside the kernel and not in it. They need the runner and the mode
 | A gap that only the search meets, and that may fill, means "not searched" | 1 |
 
 Nine files of 0.5.0 were labelled true and are not. Eight come from the tests that pinned that release's known bugs. The ninth says `withdrawn` of a tuple that never stood, like a file of 0.4.0 that is labelled wrong.
-They are still refused, and now labelled so.
+They are now labelled so, and eight are refused. The ninth was, until the search of observed tables came to read a page that its proof lacks. It now passes with its cause `UNTESTED`.
+So each further lookup of the search can cost a refutation, and never a true file.
 
 | option that lost | why |
 |---|---|
@@ -51,3 +52,5 @@ kernel's rule that a change can travel along it. Whether it mattered is the mark
 
 **4 of the 152 true files of 0.4.0 are refused offline,** and none of 0.5.0's 147. Each lacks a page that the check of a vertex reads: the end of a receive's step, the start of a window, or a link's session.
 0.5.0 passed them by leaving that check out for old files. Nothing else in the file proves the vertex, so exit 0 would claim more than is proven. In reach of the cluster, the check has those pages.
+
+On 22 real nodes of 0.5.0 with a liar, all 126 answers to random questions passed offline, 15 of them with a `CHECKS` line and 6 with an untested cause. Asked again, those 15 were confirmed.
