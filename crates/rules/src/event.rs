@@ -10,6 +10,8 @@ pub struct RuleId(pub u16);
 
 /// The most records that one event may cite. A rule that would cite more gives nothing.
 pub const MAX_SUPPORT: usize = 1 << 18;
+/// A lone `every` can cite this many rows and their partners, whatever plain atoms its rule has.
+pub const MAX_GROUP_ROWS: usize = 131_000;
 
 /// The records that satisfy a rule's body: one for each plain atom, in the body's order, and then
 /// those that each `count` and `every` ranged over, in key order. A record may occur twice.

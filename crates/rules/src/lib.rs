@@ -37,7 +37,7 @@ pub use bgp::{Community, MAX_WORDS};
 pub use bridges::Bridges;
 pub use engine::{Budget, Engine, PREFETCHED_KEYS, Refused};
 pub use evaluate::Facts;
-pub use event::{Cause, Derivation, Event, MAX_SUPPORT, RuleId, Support};
+pub use event::{Cause, Derivation, Event, MAX_GROUP_ROWS, MAX_SUPPORT, RuleId, Support};
 pub use follows::Misstep;
 pub use ipnet::IpNet;
 pub use model::{

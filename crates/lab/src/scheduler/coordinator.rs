@@ -89,6 +89,10 @@ impl Coordinator {
         if job.workers.is_empty() || tasks.iter().enumerate().any(misordered) {
             return Err("a job needs workers, and parents ahead of their children".into());
         }
+        if tasks.len() > inquest_rules::MAX_GROUP_ROWS {
+            let most = inquest_rules::MAX_GROUP_ROWS;
+            return Err(format!("a job has at most {most} tasks; split this one"));
+        }
         let fresh = TaskState { place: None, hosting: Hosting::AskedAt(now), has_output: false };
         let running = Running {
             indices: tasks.iter().map(|task| task.id.clone()).zip(0..).collect(),

@@ -5,7 +5,7 @@
 
 use inquest_log::{Entry, Packer, Record};
 use inquest_roster::{Incarnation, NodeId, Time};
-use inquest_rules::{Budget, Event, Refused};
+use inquest_rules::{Budget, Cause, Event, Refused};
 
 use super::room::{CROWDED, Source};
 use super::scribe::LogWriter;
@@ -131,6 +131,10 @@ impl LogWriter {
             return Err(Refused::OverBudget);
         }
         let Some(source) = attempt.source.filter(|_| !attempt.may_overfill) else { return Ok(()) };
+        let is_input = events.first().is_some_and(|it| it.present && it.cause == Cause::Input);
+        if is_input && self.engine.has_met_wide_group() {
+            return Err(Refused::WideGroup);
+        }
         if self.engine.stored_bytes() > attempt.stored_bytes {
             self.check_room(source, attempt)?;
         }

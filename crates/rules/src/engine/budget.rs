@@ -68,11 +68,17 @@ impl Engine {
         self.state.scratch.meter.is_spent()
     }
 
+    /// Whether, since [`Self::begin`], an `every` has had more rows than one record can cite.
+    pub fn has_met_wide_group(&self) -> bool {
+        self.state.scratch.has_met_wide_group
+    }
+
     /// Starts inputs, choices or receives that can be taken back, up to [`Self::commit`].
     pub fn begin(&mut self, budget: Budget) {
         self.tidy();
         self.limit(budget);
         self.note_joins();
+        self.state.scratch.has_met_wide_group = false;
         self.state.undo.sends = Some(self.marks[SENDS].extent());
     }
 

@@ -27,6 +27,8 @@ const MAX_REMEMBERED_GROUPS: usize = 4096;
 /// Memory that outlasts one run. Within the budget, it never affects a result.
 pub(super) struct Scratch {
     pub meter: Budget,
+    /// Set by an `every` that has too many rows ever to hold.
+    pub has_met_wide_group: bool,
     pub registers: Registers,
     /// The record of each plain atom.
     pub matched: [Position; MAX_LITERALS],
@@ -47,8 +49,9 @@ pub(super) struct Machine<'a> {
 impl Scratch {
     pub fn new(me: NodeId) -> Box<Self> {
         let (matched, suspects) = Default::default();
-        let meter = Budget::UNLIMITED;
-        let mut scratch = Box::new(Self { meter, registers: [0; _], matched, suspects });
+        let (meter, has_met_wide_group, registers) = (Budget::UNLIMITED, false, [0; _]);
+        let mut scratch =
+            Box::new(Self { meter, has_met_wide_group, registers, matched, suspects });
         scratch.registers[usize::from(ME)] = from_node(me.0);
         scratch
     }
@@ -145,7 +148,8 @@ impl<'a> Machine<'a> {
 
     /// `room` is how many more records the support may cite. Recurses once for each `Each`.
     fn run(&mut self, mut plan: &[Op], mut room: usize, found: &mut dyn FnMut(&mut Self)) {
-        let mut cites = |count: usize| room.checked_sub(count).map(|left| room = left).is_some();
+        let cites =
+            |room: &mut usize, count| room.checked_sub(count).map(|it| *room = it).is_some();
         while let Some(op) = plan.split_off_first() {
             let passes = match *op {
                 Op::Get(ref atom) => {
@@ -164,13 +168,16 @@ impl<'a> Machine<'a> {
                 Op::Count { ref rows, to } => {
                     let count = self.count(rows);
                     let word = self.values.int(count as u64);
-                    self.set(to, word) && cites(count)
+                    self.set(to, word) && cites(&mut room, count)
                 }
                 Op::Sum { ref rows, of, to } => self
                     .sum(rows, of)
-                    .is_some_and(|(count, word)| self.set(to, word) && cites(count)),
+                    .is_some_and(|(count, word)| self.set(to, word) && cites(&mut room, count)),
                 Op::Every(ref atoms) => {
-                    self.every(&atoms.0, &atoms.1).is_some_and(|it| cites(2 * it))
+                    let is_wide = self.has_more_rows(&atoms.0, room / 2);
+                    self.scratch.has_met_wide_group |= is_wide;
+                    !is_wide
+                        && self.every(&atoms.0, &atoms.1).is_some_and(|it| cites(&mut room, 2 * it))
                 }
                 Op::Load { word, to } => self.set(to, word),
                 Op::Copy { from, to } => self.set(to, self.get(from)),
@@ -255,6 +262,11 @@ impl<'a> Machine<'a> {
             }
             Way::All => rows.space.len(),
         }
+    }
+
+    /// False if that would take counting them one by one.
+    fn has_more_rows(&self, atom: &Lookup, most: usize) -> bool {
+        self.store.space(atom.space).len() > most && atom.counts_buckets && self.size(atom) > most
     }
 
     /// The record that matches an atom whose whole key is given.

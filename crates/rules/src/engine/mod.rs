@@ -92,6 +92,12 @@ pub enum Refused {
     Irretractable,
     #[error("earlier tuples of this write took all the work that one may; give it in another")]
     WriteSpent,
+    #[error(
+        "with this, an `every` would range over more than {} rows and could never hold; split the job \
+         or group",
+        crate::MAX_GROUP_ROWS
+    )]
+    WideGroup,
 }
 
 impl Engine {

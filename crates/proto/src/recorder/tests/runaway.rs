@@ -233,3 +233,33 @@ fn a_wide_tuple_is_charged_its_size() {
         assert_eq!(wire.holds(1, &go), fits);
     }
 }
+
+#[test]
+fn an_input_is_refused_if_an_every_could_then_never_hold() {
+    let rules = "input job(j: int). input task(j: int, t: int). input ran(j: int, t: int).
+        derived done(j: int).
+        rule done: done(J) :- job(J), every task(J, T) has ran(J, T).";
+    let mut wire = Wire::with_rules(1, 0, rules);
+    wire.ends[0].refusals.clear();
+    let most = (inquest_rules::MAX_SUPPORT - 1) / 2;
+    let give = |wire: &mut Wire, table: &str, count: usize| {
+        for first in (0..count).step_by(crate::MAX_WRITE_TUPLES) {
+            let tasks = first..count.min(first + crate::MAX_WRITE_TUPLES);
+            wire.write(0, tasks.map(|task| format!("{table}(1, {task})")), true);
+            wire.run(100);
+        }
+        std::mem::take(&mut wire.ends[0].refusals)
+    };
+    wire.put(0, "job(1)");
+    let refusals = give(&mut wire, "task", most + 2);
+    assert!(refusals.len() == 2 && refusals[0].contains("split the job"), "{refusals:?}");
+    assert_eq!(give(&mut wire, "ran", most), [""; 0]);
+    assert!(wire.holds(0, "done(1)"));
+
+    // The same if the job is named last.
+    wire.write(0, ["job(1)".to_owned()], false);
+    assert_eq!(give(&mut wire, "task", most + 1), [""; 0]);
+    wire.put(0, "job(1)");
+    wire.run(100);
+    assert!(wire.ends[0].refusals.len() == 1 && !wire.holds(0, "job(1)"));
+}
