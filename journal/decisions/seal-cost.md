@@ -26,3 +26,16 @@ that made a head about 600 bytes. Notaries now keep the peaks, which the head's 
 **A wrong guess.** We expected batches to halve the leader's CPU. The change was within the noise, and a later run of the same
 code path gave 25%. We did not profile the leader alone. It handles some 4,800 forwarded reports and 1,200 sends a second,
 and it is what limits a larger fleet.
+
+## 10,000 nodes
+
+`scale` cannot hold so many. `examples/leader` runs the leader and one notary, and the other notaries carry reports and vote as that one does. One run each, on a busy host with thin link-time optimization:
+
+| | leader | seals | horizon: median, worst |
+|---|---|---|---|
+| 700 nodes | 3.0% of a core | each second | 1.8, 2.3 s |
+| 10,000, as if relays sent in no time | 58% | 6 in 18 s | 4.9, 6.3 s |
+| 10,000, with the relays' time, the node's allocator, and signatures in batches of 1,024 | 45% | 6 in 30 s | 8.5, 11.6 s |
+
+We had taken signatures for the limit. It is the network: a seal's changes go to 40 relays and from each to 40 notaries, at 1 Gbit/s. Slower seals have more blocks in them, and the last had 8.4 MB.
+So the leader is under half a core only because it seals seldom, and **the target is missed**. A third level of relays would halve the time, and coded pieces through all notaries would remove it. Neither was built.

@@ -17,7 +17,8 @@ pub(crate) struct Offers {
     holdings: BTreeMap<NodeId, Signed<Holding>>,
 }
 
-const BATCH: usize = 256;
+/// A signature costs less in a larger batch. This one holds the leader up for about 10 ms.
+const BATCH: usize = 1_024;
 
 impl Offers {
     /// Returns whether the report has anything new. Call [`Self::check`] once [`Self::is_full`].

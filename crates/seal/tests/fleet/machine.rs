@@ -297,13 +297,8 @@ impl Machine {
         let head = self.close_block(process, at_us);
         let before_us = cpu_us();
         if let Some(head) = head {
-            let (extension, holders) = (self.extension.clone(), vec![self.witness]);
-            let (log, max_bytes) =
-                (Log::new(&head.body, &self.pages), report_bytes(self.rosters.latest()));
-            let prove = || NotesProof::of(&log, self.sealed_notes.as_ref(), max_bytes).unwrap();
-            let notes = self.has_notes.then(prove).flatten();
-            let notes = notes.and_then(|it| it.with_headers_after(&log, extension.base()).ok());
-            process.reporter.report(now.steady, head, (extension, notes), holders, &mut reported);
+            let (proof, holders) = (self.prove(&head.body), vec![self.witness]);
+            process.reporter.report(now.steady, head, proof, holders, &mut reported);
         }
         let arrived = process.inbox.first_entry().filter(|entry| entry.key().0 <= at_us);
         match arrived.map(|entry| entry.remove()) {
@@ -354,36 +349,48 @@ impl Machine {
             return None;
         }
         process.next_block_us += BLOCK_US;
-        let Signer { incarnation, roster_version, .. } = process.signer;
-        (!self.stuck).then(|| {
-            // Another plan makes a page.
-            let blocks = self.log.head().blocks;
-            let table = if self.blocks_per_input.is_some() { 1 } else { blocks as u8 % 2 };
-            let tables = [TableId(table)].into_iter().collect();
-            let closed = Time(at_us / 1_000 - self.closes_early_ms);
-            let turn = blocks + u64::from(self.node.0);
-            if self.blocks_per_input.is_some_and(|every| turn.is_multiple_of(every)) {
-                let tuple = Tuple::new(&[2, turn as u8 % 8], &[turn as u8]);
-                let event = Event { tuple, present: true, cause: Cause::Input };
-                let entry = Entry::Event { event, note: None };
-                self.log.push(&Record { position: 0, time: closed, step: 0, entry });
-            }
-            let plan = Plan {
-                tables,
-                keep_ms: 0,
-                max_bytes: 1 << 10,
-                checkpoints_versions: true,
-                edit: None,
-            };
-            self.log.plan_notes(self.has_notes.then_some(plan));
-            let block = self.log.close(closed, incarnation, roster_version);
-            self.extension.push(&block);
-            self.pages.extend(block.pages);
-            self.tail.insert(process.signer.sign(block.head)).clone()
-        })
+        (!self.stuck).then(|| self.next_head(&process.signer, at_us))
     }
 
-    fn rebase(&mut self, row: &Row) {
+    /// What its process would report now, for a machine that runs none.
+    pub fn next_report(&mut self, signer: &Signer, at_us: u64) -> Arc<Report> {
+        let head = self.next_head(signer, at_us);
+        let (extension, notes) = self.prove(&head.body);
+        Arc::new(Report { head, extension, holding: None, notes })
+    }
+
+    fn prove(&self, head: &Head) -> (Extension, Option<NotesProof>) {
+        let (log, max_bytes) = (Log::new(head, &self.pages), report_bytes(self.rosters.latest()));
+        let prove = || NotesProof::of(&log, self.sealed_notes.as_ref(), max_bytes).unwrap();
+        let notes = self.has_notes.then(prove).flatten();
+        let notes = notes.and_then(|it| it.with_headers_after(&log, self.extension.base()).ok());
+        (self.extension.clone(), notes)
+    }
+
+    fn next_head(&mut self, signer: &Signer, at_us: u64) -> Signed<Head> {
+        let Signer { incarnation, roster_version, .. } = *signer;
+        // Another plan makes a page.
+        let blocks = self.log.head().blocks;
+        let table = if self.blocks_per_input.is_some() { 1 } else { blocks as u8 % 2 };
+        let tables = [TableId(table)].into_iter().collect();
+        let closed = Time(at_us / 1_000 - self.closes_early_ms);
+        let turn = blocks + u64::from(self.node.0);
+        if self.blocks_per_input.is_some_and(|every| turn.is_multiple_of(every)) {
+            let tuple = Tuple::new(&[2, turn as u8 % 8], &[turn as u8]);
+            let event = Event { tuple, present: true, cause: Cause::Input };
+            let entry = Entry::Event { event, note: None };
+            self.log.push(&Record { position: 0, time: closed, step: 0, entry });
+        }
+        let plan =
+            Plan { tables, keep_ms: 0, max_bytes: 1 << 10, checkpoints_versions: true, edit: None };
+        self.log.plan_notes(self.has_notes.then_some(plan));
+        let block = self.log.close(closed, incarnation, roster_version);
+        self.extension.push(&block);
+        self.pages.extend(block.pages);
+        self.tail.insert(signer.sign(block.head)).clone()
+    }
+
+    pub fn rebase(&mut self, row: &Row) {
         self.sealed_notes = row.notes;
         let blocks = row.head.body.blocks;
         if !self.extension.rebase(blocks)
