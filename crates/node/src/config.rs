@@ -44,7 +44,7 @@ pub struct Config {
     // has no journal entry.
     pub metrics: Option<SocketAddr>,
     /// The most that the live tuples may come to, in bytes.
-    // Lets a router hold full tables. Unset, it is what fits a snapshot even if nothing compresses.
+    // Lets a router hold more than 24 million tuples. Its snapshots then keep it overdue for longer.
     // Raise it when `inquest_state_percent` nears 87. journal/decisions/a-passive-tap.md has the figures.
     pub state_limit: Option<usize>,
 }

@@ -36,6 +36,9 @@ use crate::{
 };
 
 const AUDITOR_THREAD: &str = "auditor";
+/// Room for a million prefixes from and to each of eight peers. Nothing is sealed while a snapshot is
+/// packed, and that of a much larger state would leave the node cut off.
+const STATE_BYTES: usize = 384 << 20;
 /// How long the last replies have to leave when the node stops.
 const FAREWELL: Duration = Duration::from_millis(50);
 /// Longer than a node waits before it dials again.
@@ -97,7 +100,7 @@ pub fn start(config: Config, hooks: Hooks) -> anyhow::Result<Node> {
         cluster: cluster.clone(),
         seed,
         conduct,
-        tuning: Tuning { state_limit: config.state_limit, ..tuning() },
+        tuning: Tuning { state_limit: config.state_limit.or(Some(STATE_BYTES)), ..tuning() },
         boot,
     };
     let machines = proto::Node::start(setup, &folder, clock.now())?;

@@ -29,8 +29,10 @@ pub(super) struct Room {
     /// How many times the engine's estimate the last snapshot took, or else `least_density`. Notes
     /// can make it more.
     density: f64,
-    /// What makes the state full at its limit. Only a raised limit trusts that data compresses.
+    /// What makes the state full at its limit, however well it compresses.
     least_density: f64,
+    /// The engine's estimate when the last block closed. What has come since may not compress at all.
+    closed_bytes: usize,
     /// Of the peer that has most.
     beliefs: usize,
     /// What each source's steps have added to the fullness. A route outlasts the peer that brought
@@ -43,7 +45,9 @@ impl Room {
     pub fn new(tuning: &Tuning, engine: &Engine, peers: &[NodeId]) -> Self {
         let (memory, block, shares) = (tuning.state_bytes, tuning.block_bytes, BTreeMap::new());
         let density = tuning.state_limit.map_or(1.0, |limit| (block / 5 * 4) as f64 / limit as f64);
-        let mut room = Self { memory, block, density, least_density: density, beliefs: 0, shares };
+        let (least_density, closed_bytes) = (density, engine.stored_bytes());
+        let mut room =
+            Self { memory, block, density, least_density, closed_bytes, beliefs: 0, shares };
         peers.iter().for_each(|&peer| room.count_beliefs(engine, peer));
         let given = |&peer: &NodeId| engine.weight_of_beliefs(peer) as f64;
         let all = peers.iter().map(given).sum::<f64>() + engine.weight_of_inputs() as f64;
@@ -63,7 +67,10 @@ impl Room {
 
     /// 1 if it is full.
     pub fn fullness(&self, engine: &Engine) -> f64 {
-        let stored = engine.stored_bytes() as f64 * self.density / (self.block / 5 * 4) as f64;
+        let new = engine.stored_bytes().saturating_sub(self.closed_bytes);
+        let old = engine.stored_bytes() - new;
+        let packed = old as f64 * self.density + new as f64 * self.density.max(1.0);
+        let stored = packed / (self.block / 5 * 4) as f64;
         stored.max((engine.weight() + self.retraction_bytes(engine)) as f64 / self.memory as f64)
     }
 
@@ -110,6 +117,7 @@ impl Room {
 
     pub fn rescale(&mut self, engine: &Engine) {
         self.recount_beliefs(engine);
+        self.closed_bytes = engine.stored_bytes();
         let scale = self.fullness(engine) / self.shares.values().sum::<f64>().max(f64::EPSILON);
         self.shares.values_mut().for_each(|share| *share *= scale);
     }

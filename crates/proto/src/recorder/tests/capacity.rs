@@ -373,3 +373,15 @@ fn known_issue_a_node_with_far_less_room_than_the_others_cuts_off_a_correct_rela
     wire.run(10_000);
     assert!(!is_barred(&wire, 2, 1), "a correct relay is cut off");
 }
+
+#[test]
+fn a_raised_limit_takes_no_more_in_one_block_than_a_snapshot_can_hold() {
+    let mut wire = small(2);
+    wire.state_limit = Some(3 * BLOCK_BYTES);
+    shrink_blocks(&mut wire, 1);
+    wire.write(1, notes(0..3_000), true);
+    wire.run(2_000);
+    assert!(has_note(&wire, 1_000) && !has_note(&wire, 1_500));
+    assert!(takes_a_snapshot(&mut wire));
+    assert_copyable(&mut wire);
+}
