@@ -8,8 +8,8 @@
 
 | seeds | what breaks |
 |---|---|
-| `lab up --nodes 2400 --rate 20000 --liars 5`, 5802402, at `fa323597` on 160 machines | The correct node `r-1148` was overdue at three looks over five minutes, and cut off in the seal. `r-2326` was overdue at times. Other nodes were for seconds. So 40 of 120 answers were judged wrong. `r-1148` kept resetting its links. Untraced: it may be a starved machine, or the rule that seals a head only with its notes. `COPIES` listed up to 1,568 logs, and 535 after five minutes. |
-| The same at `--rate 100`, 5802401, at `3dc6810a` on 36 machines | The fleet recorded over 1,200 events a node a second with every core busy, and went on so for four minutes after `lab rate 0`. Links kept resetting, and the horizon was up to 60 s behind. Untraced. |
+| `lab up --nodes 2400 --rate 20000 --liars 5`, 5802402, at `fa323597` on 160 machines | `COPIES` listed up to 1,568 logs, and 535 after five minutes. Untraced. The correct nodes that were cut off in that run were [hubs that fell behind](decisions/a-hub-that-falls-behind.md). |
+| The same at `--rate 100`, 5802401, at `3dc6810a` on 36 machines | The fleet recorded over 1,200 events a node a second with every core busy, and went on so for four minutes after `lab rate 0`. Links kept resetting, and the horizon was up to 60 s behind. [Traced in part](decisions/a-hub-that-falls-behind.md#wrong-guesses), and not run again. |
 | sequences 57103193, 57103010, 57104291, 57104894 | A second `recover` doubts a sound node's downtime. Two writes need `--trust-tail` although a witness has kept its disk. `COPIES` lists a retired log that is whole. [None is a silent loss.](runs/data-safety-on-format-5.md#5000-fresh-sequences) |
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
 | `sim` 47000001161, and the `effects` of 5600411 | A liar's send was verified, and later faulty with no new fault. The cause is [mended](decisions/cut-offs.md) and has a staged test. Format 5 changes the first run, and the second was never reproduced. |
@@ -40,9 +40,9 @@
   Its boundary is module privacy and not a crate, the files that implement `Prover` have about 5,900 lines, and its CPU cost has not been measured.
 - Older saved answers: six true ones of 0.4.0 that were confirmed are now `REVISED`, while twelve that were not now pass. `crates/check/tests/lies/older/refused.txt` lists them, with 23 of 0.5.0.
   The notes on an older answer's absences, sends, resets and effects are its saver's word. In the 23 of `unrefuted.txt`, so is a wrong cause.
-- The notaries' log of notes: on 2,400 overloaded nodes, several notaries still lacked a volume after five minutes, although no question had a gap. [One cause](decisions/one-log-of-the-fleets-notes.md#wrong-guesses) is mended, and the run was not repeated.
+- The notaries' log of notes: on 2,400 overloaded nodes, several notaries still lacked a volume after five minutes, although no question had a gap. [One cause](decisions/one-log-of-the-fleets-notes.md#wrong-guesses) is mended, and the next run logged no such warning. Volumes are fetched on the auditor's thread, which yields to all others.
   Liars that withhold their notes make each routing question read their logs. Day 29 was never written, so its cost and the disk for 30 days are extrapolated.
-  A leader of 10,000 nodes needs over 80% of a core by extrapolation. A former guest could wait for a seal for good, and no test covers that fix.
+  At 10,000 simulated nodes [the horizon is 8.5 s behind](decisions/seal-cost.md#10000-nodes). A former guest could wait for a seal for good, and no test covers that fix.
 - Routers: a path that lost the selection upstream has the outcome `filtered`.
   Edits of route maps are always marked. [The runs](runs/new-incidents-on-real-daemons.md#what-is-left) have the rest.
 - Defaults: a gateway without a token answers a relay of its own user that adds no header, if that listens on a Unix socket or forks for each connection ([why](decisions/who-may-read.md)).

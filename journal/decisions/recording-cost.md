@@ -224,3 +224,16 @@ Side by side, without link-time optimization, `lab bench record --nodes 8 --seco
 so that shows little. The parts add up to about 5%, which is half of the difference from 0.3.0.
 
 What is left in one piece: snapshots are about 8% of a node, and half as many would double restarts and rebuilds. Profile-guided optimization suits so flat a profile, and was not tried.
+
+## On 2,400 nodes
+
+From `perf` on 16 machines of a saturated fleet with 120 liars, at `6918a969`. Of the nodes' time, replays were 45%, the own log 36%, the network 9%, notaries 5% and copies 5%. The kernel had a fifth.
+What 8 nodes lack is each a small part: notaries, the drawn replay (a sixth of replays on one machine), and the replay of liars (a seventh there).
+
+| change | gain | |
+|---|---|---|
+| A filed block's records are found by a table of rows, and fetched into the cache 64 at a time | From 17% of replays there to 9% on 14 local nodes. The processors differ. | kept |
+| A proven liar has 128 wrong keys undone for each block, and then waits for its next snapshot | Bounds that seventh. Not measured. | kept |
+| Freed memory stays for 15 s | Half the page faults, no CPU that nine local nodes showed, and 27% more memory | not kept |
+
+No function has over 4% now. The targets of 6 and 8 µs are missed, and compaction is unchanged.
