@@ -68,7 +68,7 @@ A restart reads for 0.59 s where it read for 0.42. None of this was measured on 
 | **6; 28 to 48** | 12.49 | 28% and 15% more | 1.15 |
 | 4; 24 to 48 | not measured | not measured | 1.1, and 10% more CPU than with 8 |
 
-So recording is about 0.5 µs an event dearer, with three witnesses. Larger bundles do not win that back.
+So recording is about 0.5 µs an event dearer, with three witnesses. [Larger bundles](the-cost-of-a-lookup.md#the-size-of-bundles) do not win that back.
 
 ## Wrong guess
 

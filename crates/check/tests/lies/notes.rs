@@ -124,6 +124,43 @@ fn notes_have_the_last_of_each_key_and_then_every_change() {
 }
 
 #[test]
+fn notes_from_records_cost_no_page_for_each_commitment() {
+    let [few, many] = [1, 300].map(|batches| {
+        let mut stage = Stage::converged(&CHAIN);
+        let chatter = |stage: &mut Stage, peers: &[usize]| {
+            (0..batches).for_each(|_| peers.iter().for_each(|&peer| stage.deliver(peer, 1)));
+        };
+        stage.nodes[1].misnotes = Some(|body| (body.changes, body.book) = (None, None));
+        stage.put(1, "originate(13.0.0.0/8)");
+        chatter(&mut stage, &[0, 2]);
+        stage.close(1_000);
+        let from = stage.now.minus_ms(1);
+        stage.reset(1, 0);
+        stage.nodes[0].outgoing[1] = None;
+        chatter(&mut stage, &[2]);
+        stage.reopen(0, 1);
+        chatter(&mut stage, &[0, 2]);
+        stage.wait(1);
+
+        let (keys, to) = (vec![stage.pattern("link(_)")], stage.now.minus_ms(1));
+        let query = NotesQuery { keys, since: Time(0), from, to };
+        let (mut walk, mut pages) = (stage.start(stage.question(Subject::Members)), 0);
+        while walk.fleet_notes(&query).is_none() {
+            for mut job in walk.jobs() {
+                job.complete(|source, request| stage.reply(source, request));
+                pages = pages.max(job.page_count());
+                walk.finish(job);
+            }
+        }
+        let notes = walk.fleet_notes(&query).unwrap();
+        assert_eq!(stage.words(&notes.changes), ["r-1 resets r-0", "r-1 hears r-0"]);
+        pages
+    });
+    // The commitments alone take 500 leaves.
+    assert!(few > 0 && many < few + 100, "{few} {many}");
+}
+
+#[test]
 fn an_unsealed_node_is_unknown_and_keeps_its_last_inputs() {
     let mut stage = Stage::converged(&CHAIN);
     stage.nodes[2].is_dead = true;

@@ -160,6 +160,19 @@ fn nodes_only_answer_under_a_roster_in_the_first_format_and_record_once_it_is_up
     assert_same_answers(&cluster, &set);
 }
 
+/// The replay starts from the last snapshot, so the first false page that it meets has copies, and no record.
+#[test]
+fn an_audit_names_an_owner_that_serves_a_rewritten_snapshot() {
+    let cluster = restored(&sets().join("6"));
+    cluster.run(&["lab", "start", "--all"]).ok();
+    cluster.run(&["lab", "lie", "r-2", "rewrite-log"]).ok();
+    let audit = eventually(|| match cluster.ask(&["audit", "r-2"]) {
+        ran if ran.code == 4 => Ok(ran.json()),
+        ran => Err(ran.to_string()),
+    });
+    assert_eq!(audit["faults"][0]["offence"], "false-reply");
+}
+
 struct Process(Child);
 
 impl Drop for Process {

@@ -3,6 +3,8 @@
 //! ```text
 //! cargo test -p inquest --test golden -- --ignored
 //! ```
+//!
+//! To record the set of a version that is not released yet again, delete its folder first.
 
 use std::fs;
 use std::path::Path;

@@ -42,9 +42,13 @@ fn every_log_of_a_run_comes_back_from_the_cold_form_and_correct_ones_take_it() {
     assert!(refused.sum::<usize>() > 5, "liars' pages do not rebuild");
 }
 
-/// `REWRITE_GOLDEN=1` saves it for `crates/store/tests/cold.rs`. Never do that to a file that a release has.
+/// `REWRITE_GOLDEN=1` saves the latest for `crates/store/tests/cold.rs`. Never do that to a file that a release has.
 #[test]
 fn the_golden_log_has_cold_blocks_under_each_format_and_program() {
+    [Format::Third, Format::LATEST].into_par_iter().for_each(log_upgraded_to);
+}
+
+fn log_upgraded_to(format: Format) {
     let topology = Topology::scale_free(5, 1);
     let (peers, mut plan) = (topology.neighbours(), Blueprint::standard(topology.clone(), 1).plan);
     let mut world =
@@ -80,7 +84,7 @@ fn the_golden_log_has_cold_blocks_under_each_format_and_program() {
             240 => {
                 let (rosters, mut next) = (world.cluster.rosters(), world.cluster.roster().clone());
                 next.version += 1;
-                world.spread(rosters.extended_in(Format::Third, &setup::root_key(), next).unwrap());
+                world.spread(rosters.extended_in(format, &setup::root_key(), next).unwrap());
             }
             680 => world.act(Action::Upgrade),
             _ => {}
@@ -93,7 +97,7 @@ fn the_golden_log_has_cold_blocks_under_each_format_and_program() {
         let under = blocks.iter().filter(|it| it.label.head.roster_version == version);
         assert!(under.filter(|it| copy.is_cold(it.head())).count() > 20, "version {version}");
     }
-    if std::env::var_os("REWRITE_GOLDEN").is_some() {
+    if format == Format::LATEST && std::env::var_os("REWRITE_GOLDEN").is_some() {
         let file = disk.open(&disk.folder().path().join("logs/0/00000000.blocks"), false).unwrap();
         let mut bytes = vec![0; file.size().unwrap() as usize];
         file.read(0, &mut bytes).unwrap();

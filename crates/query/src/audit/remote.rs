@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use inquest_check::{Claim, Evidence, Frame, Lookup, Row, Scope, Task};
+use inquest_check::{Evidence, Frame, LogQuery, Row, Scope, Task};
 use inquest_log::{Head, Log, Page, PageRef, PageSet, Pages, Read, Touched, Unread};
 use inquest_net::{Client, Request, Response};
 use inquest_roster::{NodeId, Signed};
@@ -69,22 +69,11 @@ impl Remote {
     pub fn false_reply(&self, head: &Signed<Head>, scope: Scope) -> Option<Evidence> {
         let wrong = self.state.lock().rewritten?;
         let truth = Touched::new(self);
-        let log = Log::new(&head.body, &truth);
-        let positions = log.block(wrong.id.block).ok()?.positions;
+        Log::new(&head.body, &truth).visit_block(wrong.id.block).ok()?;
         // The false page may be a bundle, whose pieces are served one by one. So ask for them all.
-        let is_under_wrong = |position| {
-            let path = Touched::new(&truth);
-            Log::new(&head.body, &path).record(position).is_ok()
-                && path.pages().iter().any(|page| page.id() == wrong.id)
-        };
-        let starts_chunk = |position| {
-            let read = truth.packed_bytes();
-            log.record(position).is_ok() && truth.packed_bytes() > read
-        };
-        let tasks = positions
-            .filter(|&position| starts_chunk(position) && is_under_wrong(position))
-            .map(|position| Task::Prove(Box::new(Claim::Malformed(Lookup::Record { position }))))
-            .collect();
+        let ids = truth.pages().into_iter().map(|page| page.id());
+        let have = ids.filter(|id| id.stored() != wrong.id.stored()).collect();
+        let tasks = vec![Task::Query(LogQuery::Block(wrong.id.block))];
         let frame = Frame { scope, follow: inquest_check::Follow::Causes };
         let request = inquest_find::Request {
             head: head.clone(),
@@ -92,7 +81,7 @@ impl Remote {
             tasks,
             families: Vec::new(),
             hops: Vec::new(),
-            have: Vec::new(),
+            have,
             queries: 0,
             can_wait: true,
         };
