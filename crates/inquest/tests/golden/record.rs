@@ -20,6 +20,7 @@ use crate::{ROOT_SEED, copy, entries, furnish, sets};
 const DAY_MS: u64 = 86_400_000;
 /// 2025-01-01. The logs are written under a virtual clock, so that no machine's is behind them.
 const BEGAN: Time = Time(1_735_689_600_000);
+const SEGMENT_MS: u64 = 40_000;
 /// A set must never expire.
 const RETENTION_MS: u64 = 365_000 * DAY_MS;
 
@@ -46,6 +47,7 @@ fn record_a_new_set() {
     write_rosters(&dir.roster_path(), &rosters).unwrap();
     let [from, to] = write_past(&dir).map(|time| time.to_string());
     copy(&cluster.dir().join("nodes"), &set.join("nodes"));
+    entries(&set.join("nodes/r-0/fleet-notes"));
     copy(&dir.roster_path(), &set.join("roster.json"));
 
     cluster.run(&["lab", "start", "--all"]).ok();
@@ -89,6 +91,10 @@ fn write_past(dir: &Dir) -> [Time; 2] {
     let to = past.now();
     write(&mut past, 2, "link(r-1, 1)", true);
     past.run(3_500);
+    // So many filters fill a bundle, and end the window's segment of the fleet's notes.
+    let filters = (0..600).map(|it| format!("deny(r-1, 20.{}.{}.0/24)", it / 256, it % 256));
+    past.write(node_id(0), lab.changes(&Vec::from_iter(filters), true).unwrap());
+    past.run(SEGMENT_MS);
     past.end().unwrap();
     [from, to]
 }
