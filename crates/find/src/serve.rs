@@ -20,6 +20,7 @@ use crate::{Family, Hop};
 /// Raise it only when the bytes of an existing task, family or hop change. A new kind goes at the end of its
 /// enum, and costs whole blocks only of the logs that are asked it. A task that reads other pages raises only
 /// [`CHECKER`], and costs only the blocks of those pages. Releases up to 0.5.0 sent their `CHECKER` here.
+/// tests/encoding.rs pins the bytes.
 pub const QUERIES: u32 = 6;
 /// A reply stops at the first page past this size. The asker comes back for the rest.
 pub const MAX_REPLY_BYTES: usize = 4 << 20;
