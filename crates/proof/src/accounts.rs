@@ -29,8 +29,11 @@ impl<'w> Prover<'w> {
         let (wanted, is_plain) =
             (self.wanted.len(), matches!(question, LogQuery::ToldInSession(_)));
         let told = self.ask_sender(account.peer, question, account.span[0].time, is_linked, under);
-        // That one finding will mostly settle it.
-        if is_plain && self.wanted.len() > wanted {
+        // That one finding will mostly settle it, and without it every receive would be in doubt.
+        if self.wanted.len() > wanted {
+            for moment in account.around_resets().filter(|_| !is_plain).take(MAX_DOUBTS) {
+                self.confront(account, moment, None, under);
+            }
             return (self.unconfirmed(account.peer), None);
         }
         let unread = Told::UNREAD;

@@ -18,7 +18,7 @@ const ROUTERS: usize = 9;
 
 #[test]
 fn a_change_that_reached_a_liar_is_a_cause_or_a_lead() {
-    let once_wrong = [32, 39, 56, 103, 104, 115, 138, 145, 1002, 1004];
+    let once_wrong = [32, 39, 56, 103, 104, 115, 138, 145, 1002, 1004, 5090];
     assert_eq!((0..20).chain(once_wrong).flat_map(mistakes).join("\n"), "");
 }
 

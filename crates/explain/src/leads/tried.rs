@@ -2,7 +2,7 @@
 //!
 //! | the trials are about                    | they count if                                                |
 //! |-----------------------------------------|--------------------------------------------------------------|
-//! | the asked key                           | they account for its bursts, or end on its value's way       |
+//! | the asked key                           | they account for its bursts, or end as its value's way does  |
 //! | that key in a fleet without the liars   | they end with its value                                      |
 //! | that key at a liar on the trail         | always. They end the search if its values took the same way. |
 
@@ -80,7 +80,7 @@ impl<'w> Graph<'w> {
         let last = *ends.first()?;
         let mut run = self.run_at(last, (main, &ends), &liars)?;
         let is_alike = match has_passed_one {
-            true => run.last.as_ref().map(|it| self.nodes_in(it)) == way,
+            true => run.ends_dead_value || run.last.as_ref().map(|it| self.nodes_in(it)) == way,
             false => run.last.as_ref() == after,
         };
         let needed = is_alike.then(|| self.needed_by(&mut run, false))??;

@@ -24,6 +24,9 @@ pub trait AccountQueries {
     /// All that is asked of both logs if the account is true.
     fn add_follow_ups(&self, next: &mut Vec<(NodeId, LogQuery)>);
 
+    /// The moments that are in doubt whatever the peer has logged: both ends, and both sides of each reset.
+    fn around_resets(&self) -> impl Iterator<Item = Moment>;
+
     /// What it will take to settle the beliefs of a moment that are not what the peer `told` by a cursor.
     fn disputes(&self, told: &Told, at: Moment, cursor: Cursor) -> Vec<(NodeId, LogQuery)>;
 }
@@ -77,6 +80,14 @@ impl AccountQueries for Beliefs {
         next.push((self.peer, question));
         let opener = self.changes().first().filter(|_| first.cursor().is_none());
         next.extend(opener.map(|it| (self.node, LogQuery::Batch { position: it.at.before })));
+    }
+
+    fn around_resets(&self) -> impl Iterator<Item = Moment> {
+        let steps = self.changes().chunk_by(|one, next| one.step == next.step);
+        let resets = steps.filter_map(|step| step.last().filter(|it| it.message.is_err()));
+        let sides = resets
+            .flat_map(|it| [it.step, it.at.before + 1].map(|before| Moment { before, ..it.at }));
+        self.span.into_iter().chain(sides)
     }
 
     fn disputes(&self, told: &Told, at: Moment, cursor: Cursor) -> Vec<(NodeId, LogQuery)> {
