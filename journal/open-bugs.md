@@ -14,11 +14,9 @@
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
 | `sim` 47000001161, and the `effects` of 5600411 | A liar's send was verified, and later faulty with no new fault. The cause is [mended](decisions/cut-offs.md) and has a staged test. Format 5 changes the first run, and the second was never reproduced. |
 | Not measured | The median saved answer and a cold command on 2,400 nodes, since seals are abridged. The history check `only_the_silent_are_cut_off` has met only doctored records. |
-| `lab bench cost --nodes 200 --rate 10 --window-s 30 --seed 3`, kept with `--incidents` and asked again with `--qps 10 --seconds 12` | A complete `why` about a cost rise ends at the liar `r-5`, and lacks the cause as a lead, although correct logs reach it. Untraced. At about `0ede1285`, the same commands gave 120 answers and none wrong. |
 | `sim` 47000000762 | `effects` of a link's new cost omits a send that cites it, and shows a renewal that does. The old cost, given in the same tick, would have led to that send too, so the judge is probably too strict. |
 | `sim` 47000001085 | It took over 120 s on a busy host. Not rerun. |
 | `sim` 20000002579 | It takes 300 s of CPU. |
-| `ignored_inputs::sweep` 2777, 3368 | `why` names the liar, and a change that the value also needed is no lead. In 3368 it set off a false step among the new value's conditions, and leads are sought only behind triggers. In 2777 it ended a backup, which the trials probably pin beside the liar's ignored origin. |
 | `ignored_inputs::sweep` 2734 | A clean `why` omits the cut of a backup that had passed the liar. No node in the answer held that offer, so this is the stated cost of notes as a node's own word. The judge is stricter. |
 | An outside check of the promises, 5600411, at `d4342740` on a saturated host | No write was lost of 87,597. Two complete `why`s behind a liar had the same digest, lead and exit code, but the later one had 30 more vertices. [A bug with that symptom](bugs/a-late-seal-steered-the-leads.md) is mended. The run's answers were not kept, so it is not certain to be the same. |
 | The same, act `old-notaries` | It restores without marks or `--backup`, so all earlier answers turn partial, as designed. Two saved answers then disagreed with `check`, probably for the same reason. The act has not run with `inquest restore`. |
@@ -73,8 +71,8 @@
   Findings are shared only under one seal and, but for confirmations, one window. A nearby command no longer uses the gateway's cache.
   No test has a relay replay a true, older seal. The case `guard_gateway_accuses_with_replaced_key` fails while it sets up, probably because it cannot parse a proof of format 5.
 - Large answers: on 2,400 nodes, a `why` through a hunt of 46 s took 72 s and had a gap at a correct node, "too large to follow". It was not kept. The replay of a fold's sender then scanned raw records, and may be why.
-  The lead that `sim` 47000000816 lacked was mended by reading, since the seed now draws another story. No test pins `is_kept_after_its_cause`, or the order of leads on the screen.
-  Leads behind a liar are followed a hop at a time, in up to 29 round trips.
+  The lead that `sim` 47000000816 lacked was mended by reading, since the seed now draws another story. No test pins the order of leads on the screen.
+  `why` of a churned prefix beside resets takes [30 to 45 round trips](decisions/leads-from-the-notes.md#what-is-left). Asked at a liar, one such answer had 46 leads.
 - Tests: `overload::a_runaway_rule…` timed out once on half a core. `test_a_node_cut_off_keeps_logging_and_confirms_later` failed 2 of 908 runs, once probably by the loop that ran it. `deploy/absences.rs` and `clocks.rs` have fixed waits.
 - `why-not` of a value that stood only because a liar dropped a better offer names the filter that ended it, but first shows a cure of three edits where one would do. Only `lab bench cost --nodes 100 --rate 30 --seed 1` has shown it.
 - Judges: [the review](runs/review-of-changed-judges-0.5.0.md) lists those that are still weaker than in 0.3.0.

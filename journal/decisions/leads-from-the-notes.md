@@ -1,0 +1,76 @@
+# Leads from the notes, and no pinned trials for a dead value
+
+## The problem
+
+On 2,400 nodes a withdrawal's `why` took 15 to 512 round trips, and that set the p99. The floor is about six: the root, the trail, the peers, and two for disputes.
+
+We printed each finding that a try at the verdict lacked, with its caller, for 360 questions on 200, 300 and 1,000 nodes. We also ran the search again on saved answers from 2,400 nodes. Three things went one step for each round trip.
+
+| what | why | worst |
+|---|---|---|
+| Trials with pinned messages | The asked node ended with a dead route, which the notes do not give. So its beliefs were pinned, and their senders read. Those held dead routes too, and so on. Each hop also scanned a log for its notes. | 39 trips on 300 nodes, 277 on 2,400 |
+| The search for leads | Each step on the way to a lead was a vertex, so all its node's peers were read. Each further liar took a dispute, its senders, their news and a new trail. | 168 trips and 1,733 vertices on 200 nodes |
+| A reset inside a burst | While a sender's log was on its way, every receive from it counted as in doubt, and had its batch and session looked up. | 8,400 needless lookups on 40 nodes |
+
+Trials on the notes already decided when the search for leads could stop. So the search only walked to changes that the asker knew.
+
+## The decision
+
+1. **In a fleet of over 16 nodes, leads come straight from those trials.** Each takes one lookup, which shows that the log has the noted change.
+2. **If they do not account for the asked node, they run for the same key at the liar.** That ends the search if the liar's values took the model's way. If not, only its latest news is read.
+3. **A trail that can only give a lead is traced, and not shown.** Each record must follow from what it cites, and each receive match its send. Where that fails, the trail is shown and checked in full.
+4. **A dead value counts as no value.** If correct nodes would have had none, the causes are what took theirs away. The dead value must name a node with such a change, and no node whose withdrawal seems to do nothing.
+   Otherwise false notes may hide the way that it came, and the logs are read as before. They also are for a cause that neither value has passed.
+5. **An account whose sender has yet to reply asks only about its ends and its resets.** A dispute asks for the sender's last word and the receiver's batch in one wave.
+
+Small fleets still search the logs first, because a lead's trail says who told the liar and costs little there.
+
+## What each step gained
+
+`lab bench cost --cold`, `why` about routes, in the development build. No question lost its cause or its lead. CPU was measured on a busy machine, and other work on trials landed before the last row.
+
+| | 200 nodes, 65 questions: mean and most trips | 300 nodes, 69 questions | logs | asker's CPU, ms |
+|---|---|---|---|---|
+| Before | 13.6, 89 | 10.4, 39 | 108; 128 | 616; 385 |
+| Steps 1 to 4, in their first form | most 17 | 8.9, 21 | 122 on 300 nodes | 262 on 300 nodes |
+| Step 4 for each prefix of an address, the dispute in one wave, and a trace prefetched from the root's reply | 8.0, 19 | 8.3, 14 | 97; 126 | 202; 191 |
+
+Steps 1 to 3 account for the gain on 200 nodes, where a liar is a hub, and step 4 for that on 300. They were not timed apart.
+The saved answers of 277, 223 and 27 trips took 9, 7 and 6 tries offline, where each lookup that the search asks for costs a try.
+
+## What it costs
+
+A lead in a large fleet has no trail, so the screen does not say who told the liar. A liar on the way to it is no longer named, unless its record does not follow from what it cites.
+An answer beside a liar runs one more set of trials.
+
+## Three wrong answers
+
+| answer | cause | mended by |
+|---|---|---|
+| A cost rose inside a long burst behind two liars, and was no lead. | The search follows only the first and last news. | Step 2. The seed draws other questions now, so the test is staged. |
+| `ignored_inputs` 3368, and `leads` 5090 | A false step among the new value's conditions is on no trail, so no search began. | Beside any liar, the trials' changes are leads if they end on the value's way. |
+| `ignored_inputs` 2777 | A liar's ignored origin won in the model, so the loss of a backup seemed to do nothing. | The trials also run in a fleet without the proven liars. |
+
+## Wrong guesses
+
+- **"Pin the lasting beliefs in these trials too, since logs overrule notes."** A liar's stale offer lasts, so the trials then never lost the route. They now only give way to the logs if there is such a belief.
+- **"A cause is a verified input on a trail."** Until the links are checked, that includes one behind a false step. It was then left out of the leads, in 21 answers of 120.
+- **"A lost route needs no comparison."** Beside a broken trail, a comparison can still verify another cause. One answer fell from three causes to leads.
+- **"Prefetch every trace from the asker."** Most later traces have their pages at hand, and a log that is out on a guess holds up the walk.
+
+## Tried and dropped
+
+Both are in [one patch](further-guesses.patch). Figures are mean trips for 29 and 14 withdrawals on 300 and 1,000 nodes.
+
+| option | trips |
+|---|---|
+| Neither | 8.9; 9.0 |
+| A reply to a guess names further paths, which are prefetched once the walk goes there | 9.7; 9.7 |
+| That, and a try at the verdict before all confirmations | 9.9; 9.7 |
+
+## What is left
+
+- **CPU and bytes.** A withdrawal on 1,000 nodes reads about 225 logs and 4.5 MB. A third of the lookups' time confirms peers, five times each, a quarter replays the senders behind a fold, and a sixth replays steps. The promises need all three.
+- **Short hunts are not folded.** In an overloaded fleet a dead route can follow eight changes or fewer. Its last trail then has up to 18 nodes, with all their peers.
+- **A churned prefix beside resets** still takes 30 to 45 trips. The comparison key by key goes hop by hop, and each trail that is added moves the trials' period, which reads lagging nodes' notes again.
+- **Causes that trials add** take a wave for their links, one for their way, one for its peers and one for disputes: up to 19 trips in all.
