@@ -11,7 +11,7 @@ const COUNTS: [&str; 6] = ["logs", "trips", "requests", "pages", "proof_kb", "sa
 /// Any change to the protocol shifts what happens in a run a little. A gain beyond this must be
 /// recorded too, or it could be lost again.
 const MAX_FACTOR: f64 = 1.25;
-const MAX_ROUND_TRIPS: f64 = 20.0;
+const MAX_ROUND_TRIPS: f64 = 12.0;
 
 #[test]
 fn questions_in_a_quiet_fleet_cost_what_was_recorded() {

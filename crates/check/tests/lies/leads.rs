@@ -64,6 +64,24 @@ fn the_withdrawal_of_a_route_that_a_liar_keeps_is_shown_whatever_its_notes_say()
     }
 }
 
+/// `r-3` keeps the withdrawn route of `r-4`. The first rise is on that route, and the second turns it off a link.
+#[test]
+fn a_change_that_alters_a_route_which_a_liar_keeps_is_a_cause() {
+    let links = [(0, 1, 1), (1, 2, 1), (2, 3, 20), (3, 4, 1), (2, 5, 20), (5, 3, 2)];
+    for (node, rise) in [(1, "link(r-2, 4)"), (2, "link(r-3, 40)")] {
+        let mut stage = Stage::of(17, STANDARD, &links);
+        [0, 4].into_iter().for_each(|origin| _ = stage.put(origin, ORIGIN));
+        stage.wait(7);
+        let from = stage.now;
+        stage.nodes[3].conduct = Conduct::Stale;
+        let rise = format!("r-{node}@{}", stage.put(node, rise));
+        [4, 0].into_iter().for_each(|origin| _ = stage.retract(origin, ORIGIN));
+        stage.wait(7);
+        let answer = why_from(&stage, 1, from).1;
+        assert!(answer.names_a_liar() && answer.root_causes.contains(&rise), "{answer:#?}");
+    }
+}
+
 /// Each of the liars on the way claims a cost of 0.
 #[test]
 fn a_lead_behind_any_number_of_liars_takes_no_search_of_a_large_fleets_logs() {

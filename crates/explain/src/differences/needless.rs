@@ -82,7 +82,9 @@ impl<'w> Graph<'w> {
         // Only logs can show that a change off the ways of both values could have reached the node.
         let values = change.before.iter().chain(&change.after);
         let passed = values.flat_map(|it| self.nodes_in(it)).collect_vec();
-        if is_sound && further.iter().any(|(node, _)| !passed.contains(node)) {
+        if is_sound && further.iter().any(|(node, _)| !passed.contains(node))
+            || self.may_alter_dead_value((burst, ends), &needed.idle)
+        {
             return None;
         }
         for &&place in &further {

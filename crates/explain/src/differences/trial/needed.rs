@@ -19,8 +19,8 @@ pub(crate) struct Needed {
     pub passing: Vec<Place>,
     /// The named changes to such keys.
     pub undone: Vec<Place>,
-    /// The nodes that lost a source, such as an origin, to no effect.
-    pub idle_sources: Vec<NodeId>,
+    /// The inputs that have changed to no effect, each with the nodes that its key names.
+    pub idle: Vec<(NodeId, Vec<NodeId>)>,
 }
 
 impl Trial<'_> {
@@ -61,18 +61,17 @@ impl Trial<'_> {
                 }
             }
         }
-        let is_source = |&one: &usize| {
-            matches!(&self.trials.parts_of(one)[..],
-                [(_, Edit::Given(key, Some(_)))] if self.names.nodes_named(key).count() == 0)
+        let input = |one| match &self.trials.parts_of(one)[..] {
+            [(node, Edit::Given(key, _))] => Some((*node, self.names.nodes_named(key).collect())),
+            _ => None,
         };
         let places = |set: &Set| self.changes_in(set).filter_map(Change::place).collect_vec();
-        let sources = self.trials.set_of(spared.ones().filter(is_source));
         Ok(Some(Needed {
             lasting: places(&lasting),
             until: self.changes_in(&lasting).map(|it| it.time).max(),
             passing: places(&passing),
             undone: places(&undone),
-            idle_sources: places(&sources).into_iter().map(|(node, _)| node).collect(),
+            idle: spared.ones().filter_map(input).collect(),
         }))
     }
 

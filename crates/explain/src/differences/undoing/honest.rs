@@ -76,11 +76,65 @@ impl<'w> Graph<'w> {
         (burst, ends): (&'w Burst, &[usize]),
         liars: &[NodeId],
     ) -> Option<HonestRun<'w>> {
-        let trials = self.trials_at(at, burst, ends)?;
-        let mut past = trials.past(self, trials.window.unwrap_or(trials.near[0]));
-        past.take_notes(self).ok().filter(|&has_notes| has_notes)?;
+        let (trials, mut past) = self.on_notes(at, burst, ends)?;
         liars.iter().for_each(|&liar| past.cut_off(self, liar));
         HonestRun::new(self, trials, past)
+    }
+
+    /// Whether one of some `idle` inputs may have altered a dead value, at a node that the value still rests on.
+    pub fn may_alter_dead_value(
+        &mut self,
+        (burst, ends): (&'w Burst, &[usize]),
+        idle: &[(NodeId, Vec<NodeId>)],
+    ) -> bool {
+        let dead = burst.transition.as_ref().and_then(|it| it.after.as_ref());
+        let way = dead.map(|it| self.nodes_in(it)).unwrap_or_default();
+        let shown = self.vertices.iter().take(self.trails.digested.unwrap_or(usize::MAX));
+        let shown = HashSet::from_iter(shown.map(|it| it.id.node()));
+        let near = idle.iter().filter(|it| way.contains(&it.0) && shown.contains(&it.0));
+        let (near, asked) = (near.collect_vec(), self.question.subject.about().0);
+        if near.is_empty() {
+            return false;
+        }
+        let wanted = self.wanted.len();
+        match self.run_with_dead_ends(burst, ends).filter(|it| it.last.as_ref() == dead) {
+            Some(mut run) => {
+                let needed = run.needed();
+                run.doubt_hidden(self);
+                needed.is_none_or(|it| near.iter().any(|&input| !it.idle.contains(input)))
+            }
+            None if self.wanted.len() > wanted => false,
+            None => near.iter().any(|(node, peers)| {
+                let is_hop = |&peer| {
+                    way.array_windows().any(|it| *it == [*node, peer] || *it == [peer, *node])
+                };
+                Some(*node) == asked || peers.iter().any(is_hop)
+            }),
+        }
+    }
+
+    /// The run in which the beliefs that keep a dead value alive are as their logs have them.
+    fn run_with_dead_ends(&mut self, burst: &'w Burst, ends: &[usize]) -> Option<HonestRun<'w>> {
+        let (trials, mut past) = self.on_notes(*ends.first()?, burst, ends)?;
+        for at in self.trails.dead_ends.clone() {
+            let event = self.step_at(at).and_then(|it| it.record.entry.event());
+            if let Some(send) = event.map(|it| &it.tuple).filter(|it| it.is_outgoing()) {
+                let belief = send.mirrored(self.vertices[at].id.node());
+                past.hear(self, send.peer(), &belief);
+            }
+        }
+        HonestRun::new(self, trials, past)
+    }
+
+    fn on_notes(
+        &mut self,
+        at: usize,
+        burst: &'w Burst,
+        ends: &[usize],
+    ) -> Option<(WhyTrials<'w>, Past<'w>)> {
+        let trials = self.trials_at(at, burst, ends)?;
+        let mut past = trials.past(self, trials.window.unwrap_or(trials.near[0]));
+        past.take_notes(self).ok()?.then_some((trials, past))
     }
 
     fn trials_at(&mut self, at: usize, burst: &'w Burst, ends: &[usize]) -> Option<WhyTrials<'w>> {
@@ -125,10 +179,10 @@ impl<'w> HonestRun<'w> {
     /// Whether its changes would have ended a value that has passed some `nodes`. A liar's notes can leave out
     /// the way that the value really took, and the change on that way then seems to do nothing.
     fn accounts_for(&mut self, nodes: &[NodeId]) -> bool {
-        self.needed().is_some_and(|Needed { lasting, idle_sources, .. }| {
+        self.needed().is_some_and(|Needed { lasting, idle, .. }| {
             let is_on_its_way = lasting.iter().any(|(node, _)| nodes.contains(node));
             (is_on_its_way || nodes.is_empty() || self.first.is_none())
-                && !idle_sources.iter().any(|node| nodes.contains(node))
+                && !idle.iter().any(|(node, peers)| peers.is_empty() && nodes.contains(node))
         })
     }
 
