@@ -87,6 +87,21 @@ fn a_cause_in_the_middle_of_a_hunt_is_named() {
 }
 
 #[test]
+fn a_filter_that_would_have_ended_a_withdrawn_route_is_a_cause_in_any_fleet() {
+    let causes = [5, 17].map(|nodes| {
+        let mut stage = Stage::of(nodes, STANDARD, &[(0, 1, 1), (1, 2, 1), (2, 3, 1)]);
+        stage.put(0, ORIGIN);
+        stage.wait(7);
+        let from = stage.now;
+        stage.put(2, &format!("deny(r-3, {PREFIX})"));
+        stage.retract(0, ORIGIN);
+        stage.wait(2);
+        why_since(&stage, 3, from).root_causes
+    });
+    assert_eq!((causes[1].len(), &causes[1]), (2, &causes[0]));
+}
+
+#[test]
 fn a_hunt_that_finds_a_way_out_shows_how_that_came() {
     let mut stage = mesh();
     stage.retract(0, ORIGIN);

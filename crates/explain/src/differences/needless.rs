@@ -77,6 +77,10 @@ impl<'w> Graph<'w> {
         }
         let needed =
             run.needed().filter(|it| run.ends_dead_value && it.until <= Some(change.to))?;
+        // Only a comparison of the old value tells whether that came in time to be a cause too.
+        if needed.has_stand_in && !(is_dead && burst.is_long()) {
+            return None;
+        }
         let further = needed.lasting.iter().filter(|it| !run.has_named(it)).collect_vec();
         let is_sound = has_no_doubt && self.is_settled(trails, gaps);
         // Only logs can show that a change off the ways of both values could have reached the node.

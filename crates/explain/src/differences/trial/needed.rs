@@ -21,6 +21,8 @@ pub(crate) struct Needed {
     pub undone: Vec<Place>,
     /// The inputs that have changed to no effect, each with the nodes that its key names.
     pub idle: Vec<(NodeId, Vec<NodeId>)>,
+    /// Whether some change that it can do without would have ended the first value by itself.
+    pub has_stand_in: bool,
 }
 
 impl Trial<'_> {
@@ -61,6 +63,10 @@ impl Trial<'_> {
                 }
             }
         }
+        let mut has_stand_in = false;
+        for key in others.iter().filter(|it| it.is_subset(&spared)) {
+            has_stand_in = has_stand_in || self.without(&minus(&all, key))? != first;
+        }
         let input = |one| match &self.trials.parts_of(one)[..] {
             [(node, Edit::Given(key, _))] => Some((*node, self.names.nodes_named(key).collect())),
             _ => None,
@@ -71,6 +77,7 @@ impl Trial<'_> {
             until: self.changes_in(&lasting).map(|it| it.time).max(),
             passing: places(&passing),
             undone: places(&undone),
+            has_stand_in,
             idle: spared.ones().filter_map(input).collect(),
         }))
     }
