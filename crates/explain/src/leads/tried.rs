@@ -83,7 +83,16 @@ impl<'w> Graph<'w> {
             true => run.ends_dead_value || run.last.as_ref().map(|it| self.nodes_in(it)) == way,
             false => run.last.as_ref() == after,
         };
-        let needed = is_alike.then(|| self.needed_by(&mut run, false))??;
+        let mut needed = Vec::new();
+        // The window may have opened before the dead value's source came.
+        if has_passed_one && run.ends_dead_value {
+            let (causes, way) = (self.places_of_causes(), way.unwrap_or_default());
+            needed = run.needed()?.withdrawals;
+            needed.retain(|it| way.contains(&it.0) && !causes.contains(it));
+        }
+        needed.extend(
+            is_alike.then(|| self.needed_by(&mut run, false)).flatten().into_iter().flatten(),
+        );
         self.add_leads(needed, self.first_false_step().unwrap_or(last));
         Some(())
     }

@@ -161,6 +161,15 @@ impl<'w> Past<'w> {
         keys.zip(ends).is_some_and(|(keys, ends)| self.heard.insert(keys, ends).is_none())
     }
 
+    /// The same at each peer of that belief's sender.
+    pub fn hear_everywhere(&mut self, graph: &mut Graph<'w>, key: &Tuple) {
+        for peer in self.named_by(graph, key.peer()) {
+            if !self.is_unknown(peer) {
+                self.hear(graph, peer, key);
+            }
+        }
+    }
+
     /// The peers that the asked node's inputs name, and whose logs end before the period. Nothing
     /// tells what they held.
     pub fn unsealed_neighbours(&self, graph: &Graph) -> Vec<Keys> {

@@ -17,7 +17,9 @@ pub(crate) struct Needed {
     pub until: Option<Time>,
     /// For each key that ended as it began: its last other value, if that ended the first value for a while.
     pub passing: Vec<Place>,
-    /// The named changes to such keys.
+    /// The withdrawals of sources, such as origins, that came and went.
+    pub withdrawals: Vec<Place>,
+    /// The named changes to keys that ended as they began.
     pub undone: Vec<Place>,
     /// The inputs that have changed to no effect, each with the nodes that its key names.
     pub idle: Vec<(NodeId, Vec<NodeId>)>,
@@ -35,10 +37,15 @@ impl Trial<'_> {
         }
         let (named, all) = (self.at(named), self.those(|_| true));
         let (mut lasting, mut passing) = (self.trials.none(), self.trials.none());
-        let (mut undone, mut others) = (self.trials.none(), Vec::new());
+        let (mut undone, mut others, mut withdrawals) =
+            (self.trials.none(), Vec::new(), Vec::new());
         for (latest, key) in self.by_key(&records) {
             if self.trials.changes()[latest].is_undoing {
                 undone |= &key & &named;
+                withdrawals.extend(self.trials.changes()[latest].place().filter(|_| {
+                    matches!(&self.trials.parts_of(latest)[..],
+                        [(_, Edit::Given(key, None))] if self.names.nodes_named(key).count() == 0)
+                }));
                 if let Some(one) = key.ones().nth_back(1)
                     && self.without(&minus(&all, &self.trials.set_of([one])))? != first
                 {
@@ -77,6 +84,7 @@ impl Trial<'_> {
             until: self.changes_in(&lasting).map(|it| it.time).max(),
             passing: places(&passing),
             undone: places(&undone),
+            withdrawals,
             has_stand_in,
             idle: spared.ones().filter_map(input).collect(),
         }))

@@ -113,14 +113,13 @@ impl<'w> Graph<'w> {
         }
     }
 
-    /// The run in which the beliefs that keep a dead value alive are as their logs have them.
+    /// The run in which the nodes that keep a dead value alive offer it as their peers have logged.
     fn run_with_dead_ends(&mut self, burst: &'w Burst, ends: &[usize]) -> Option<HonestRun<'w>> {
         let (trials, mut past) = self.on_notes(*ends.first()?, burst, ends)?;
         for at in self.trails.dead_ends.clone() {
             let event = self.step_at(at).and_then(|it| it.record.entry.event());
             if let Some(send) = event.map(|it| &it.tuple).filter(|it| it.is_outgoing()) {
-                let belief = send.mirrored(self.vertices[at].id.node());
-                past.hear(self, send.peer(), &belief);
+                past.hear_everywhere(self, &send.mirrored(send.peer()));
             }
         }
         HonestRun::new(self, trials, past)
