@@ -20,7 +20,8 @@ Trials on the notes already decided when the search for leads could stop. So the
 2. **If they do not account for the asked node, they run for the same key at the liar.** That ends the search if the liar's values took the model's way. If not, only its latest news is read.
 3. **A trail that can only give a lead is traced, and not shown.** Each record must follow from what it cites, and each receive match its send. Where that fails, the trail is shown and checked in full.
 4. **A dead value counts as no value.** If correct nodes would have had none, the causes are what took theirs away. The dead value must name a node with such a change, and no node whose withdrawal seems to do nothing.
-   Otherwise false notes may hide the way that it came, and the logs are read as before. They also are for a cause that neither value has passed.
+   Otherwise false notes may hide the way that it came, and the logs are read as before. They also are for a cause that neither value has passed,
+   for a change that would have ended the old value by itself, and for one that may have altered the dead value.
 5. **An account whose sender has yet to reply asks only about its ends and its resets.** A dispute asks for the sender's last word and the receiver's batch in one wave.
 
 Small fleets still search the logs first, because a lead's trail says who told the liar and costs little there.
@@ -36,12 +37,13 @@ Small fleets still search the logs first, because a lead's trail says who told t
 | Step 4 for each prefix of an address, the dispute in one wave, and a trace prefetched from the root's reply | 8.0, 19 | 8.3, 14 | 97; 126 | 202; 191 |
 
 Steps 1 to 3 account for the gain on 200 nodes, where a liar is a hub, and step 4 for that on 300. They were not timed apart.
+Step 5 took a window of 400 changes on 40 real nodes, a third of them paused for 20 s, from 57 trips to 9.
 The saved answers of 277, 223 and 27 trips took 9, 7 and 6 tries offline, where each lookup that the search asks for costs a try.
 
 ## What it costs
 
 A lead in a large fleet has no trail, so the screen does not say who told the liar. A liar on the way to it is no longer named, unless its record does not follow from what it cites.
-An answer beside a liar runs one more set of trials.
+An answer beside a liar runs one more set of trials. If all trails of a dead value are broken, its withdrawal is a lead, where a comparison could sometimes verify it.
 
 ## Three wrong answers
 
@@ -56,6 +58,8 @@ An answer beside a liar runs one more set of trials.
 - **"Pin the lasting beliefs in these trials too, since logs overrule notes."** A liar's stale offer lasts, so the trials then never lost the route. They now only give way to the logs if there is such a belief.
 - **"A cause is a verified input on a trail."** Until the links are checked, that includes one behind a false step. It was then left out of the leads, in 21 answers of 120.
 - **"A lost route needs no comparison."** Beside a broken trail, a comparison can still verify another cause. One answer fell from three causes to leads.
+- **"Only what takes the value away is a cause."** A trial on real nodes found two more kinds. A cost rise on the standing part of a dead route alters it. A filter that would have ended the route by itself is a cause beside the withdrawal.
+  Both now send the question to the full search. To tell whether a change near a dead route matters, the trials run once more with the keeper's offers pinned.
 - **"Prefetch every trace from the asker."** Most later traces have their pages at hand, and a log that is out on a guess holds up the walk.
 
 ## Tried and dropped
@@ -72,5 +76,5 @@ Both are in [one patch](further-guesses.patch). Figures are mean trips for 29 an
 
 - **CPU and bytes.** A withdrawal on 1,000 nodes reads about 225 logs and 4.5 MB. A third of the lookups' time confirms peers, five times each, a quarter replays the senders behind a fold, and a sixth replays steps. The promises need all three.
 - **Short hunts are not folded.** In an overloaded fleet a dead route can follow eight changes or fewer. Its last trail then has up to 18 nodes, with all their peers.
-- **A churned prefix beside resets** still takes 30 to 45 trips. The comparison key by key goes hop by hop, and each trail that is added moves the trials' period, which reads lagging nodes' notes again.
+- **A churned prefix beside resets** still takes up to 45 trips. The comparison key by key goes hop by hop, and each trail that is added moves the trials' period, which reads lagging nodes' notes again.
 - **Causes that trials add** take a wave for their links, one for their way, one for its peers and one for disputes: up to 19 trips in all.
