@@ -59,3 +59,33 @@ A tenth of the fleet's machines were under 3% idle. On the median one, replays t
 - **New memory.** The first touch of a page costs 9 to 16 µs on these machines, and the client grew to 7.5 GB. Zeroing was 18% of its samples.
 
 So the asker had too much to do in the tail, and in the middle it mostly waited for too many waves.
+
+## After the first changes: `3ad67b1d`, 160 machines
+
+The same seed and size, on other machines. It took 233 core-hours. At 2 a second, the typical question took 374 ms and the slowest 1,962. The table is for 250 questions at 10 a second.
+
+| ms | typical | 90% | slowest 1% |
+|---|---|---|---|
+| **wait** | **465** | **1,295** | **3,122** |
+| limit | 31 | 48 | 48 |
+| computing: the verdict | 63 | 233 | 893 |
+| computing: checking pages | 74 | 218 | 505 |
+| waiting for one of the asker's threads | 20 | 70 | 219 |
+| waiting for the first nine tenths of a wave's logs | 233 | 541 | 1,056 |
+| waiting for its last tenth | 70 | 229 | 406 |
+| waiting for the seal, notes and evidence | 4 | 2 | 40 |
+| logs, MB, round trips | 207, 2.2, 10 | 399, 6.9, 23 | 620, 12.8, 45 |
+
+Half of the replies came within 19 ms, 90% within 45 and 99% within 124. A question cost the client 306 ms of CPU, the gateway 41 and the nodes 452.
+
+| % of the cores | product and tunnel | kernel | waiting for a disk | taken by the host | idle | sent, MB/s |
+|---|---|---|---|---|---|---|
+| client | 34 | 8 | 0 | 1 | 57 | 4 (32 received) |
+| gateway | 5 | 13 | 0 | 3 | 79 | 35 (44 received) |
+| median machine of the fleet | 45 | 17 | 1 | 8 | 26 | 24 |
+
+- **The last were withdrawals, cut links and deaths,** with more logs and more round trips. Their waits are now spread over all phases.
+- **At 50 a second it collapsed:** p50 28 s, p99 44 s. The client was 38% idle, and questions waited for logs and evidence. The host took a quarter of the gateway's machine, which received 71 MB/s.
+- **One machine lost over half of its time to the host,** and two of its nodes were cut off. Routes converged all the same. The benchmark judged 47 of 50, 189 of 250 and 308 of 400 answers wrong.
+  Of the 328 that it kept, 325 list one of those two as cut off, and 3 have a gap there. That reason came first and could hide others, so the judge now gives it last.
+- **A short scheduler slice** for the serving and network threads gained nothing here: replies took 29, 72 and 116 ms.

@@ -15,6 +15,8 @@ use crate::cluster::{Lab, node_id};
 use crate::lies;
 use crate::orders::Usage;
 
+pub const CUT_OFF_AND_RUNNING: &str = "is listed as cut off, and was running";
+
 /// Lies that leave the liar's messages as a correct node's, and its log with its witnesses.
 const LIES_TO_ASKERS: [lies::Kind; 8] = {
     use lies::Kind::*;
@@ -199,7 +201,17 @@ impl Truth {
         }
     }
 
+    /// One overloaded node is cut off in every answer. That comes last, so that it hides no other mistake.
     fn verdict(&self, case: &Case, answer: &Answer) -> Verdict {
+        let to = case.question.scope.to;
+        let running = answer.cut_off.iter().find(|it| !self.may_be_silent(it, to));
+        match (self.verdict_on_causes(case, answer), running) {
+            (verdict @ Verdict::Wrong(_), _) | (verdict, None) => verdict,
+            (_, Some(node)) => Verdict::Wrong(format!("{node} {CUT_OFF_AND_RUNNING}")),
+        }
+    }
+
+    fn verdict_on_causes(&self, case: &Case, answer: &Answer) -> Verdict {
         let Case { question, expected } = case;
         let mut gaps = answer.missing.iter();
         if let Some(gap) = gaps.find(|gap| !self.may_be_missing(&gap.node, question.scope.to)) {
@@ -207,11 +219,6 @@ impl Truth {
                 "nothing justifies a gap at {}: {}",
                 gap.node, gap.reason
             ));
-        }
-        if let Some(node) =
-            answer.cut_off.iter().find(|it| !self.may_be_silent(it, question.scope.to))
-        {
-            return Verdict::Wrong(format!("{node} is listed as cut off, and was running"));
         }
         if let Some(cause) = expected.every_cause.iter().find(|it| !it.is_named_by(answer)) {
             return Verdict::Wrong(format!("{cause:?} is neither a root cause nor a lead"));
