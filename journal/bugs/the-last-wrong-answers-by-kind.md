@@ -16,6 +16,7 @@ Each was staged and traced, and now has an ordinary test in `counterfactuals`.
 | 9200375 | A limit that was lifted during a freeze counted as a gate for a removal. | A comparison with the carrier's value keeps no removal back. |
 | 778354 | What kept a ground away at the window's end was named, although a later gate had shut the way from there. | Such a ground is not searched again, and the undone cause is untested. |
 | 9200040 | Of two values that a condition compares, only the newer was named, although the older fails further up too. | Then both are. |
+| 57500518 | A frozen copy got a new source, which then lost its row. The hold was dated from the change of source, so the loss had no effects. | It is dated from the loss. |
 | 778806 | Two new values each fitted the other's old one, so no end of grounds was found, and a hold was missed. | They are tried in their order. |
 
 ## Derived tables

@@ -100,10 +100,10 @@ fn a_second_gate_does_not_hide_what_a_change_did() {
 }
 
 /// A limit is lifted during a freeze, a second gate shuts behind the first, a value that another limit turns down
-/// further up, and two new values that do not fit one another.
+/// further up, two new values that do not fit one another, and a new source that then loses its row.
 #[test]
 fn a_change_is_tried_with_all_that_changed_beside_it() {
-    for seed in [9_200_375, 778_354, 9_200_040, 778_806] {
+    for seed in [9_200_375, 778_354, 9_200_040, 778_806, 57_500_518] {
         assert_story(seed, Noise::draw(seed));
     }
 }

@@ -194,8 +194,34 @@ impl<'w> Search<'_, '_, 'w> {
         let key = program.pattern_of_key(first.it.tuple.key())?;
         let later = self.inquiry.aside(|this| this.changes(first.node, &key, span, by, None));
         let support = way.support(self.inquiry.previous(self.change)?);
+        let picks = |carrier: &NodeObservation| support.picks(program, &row.start, carrier);
+        if first.it.present
+            && !support.is_carried_by(program, &row.start)
+            && support.carriers(program).iter().any(picks)
+        {
+            return self
+                .loss_at_new_source(way.rule, by)
+                .filter(|it| it.order() > first.order())
+                .or(Some(first));
+        }
         let gives = |value| support.value_with(program, row.start, value).is_some();
         Some(later.into_iter().rfind(|it| gives(it.it.before.as_ref())).unwrap_or(first))
+    }
+
+    /// The last removal of what a rule lacks for the tuple's key `at` some time.
+    fn loss_at_new_source(&mut self, rule: &Explanation, at: Time) -> Option<NodeObservation<'w>> {
+        let (node, key) =
+            (self.change.node, self.inquiry.program.pattern_of_key(self.change.it.tuple.key())?);
+        self.inquiry.aside(|this| {
+            let lacked =
+                this.hindrances(rule, node, &key, at, None).into_iter().flat_map(|it| match it {
+                    Branch::Lacks { node, pattern } => {
+                        this.last(node, &pattern.keys_only(), at, None)
+                    }
+                    _ => Vec::new(),
+                });
+            lacked.filter(|it| !it.it.present).max_by_key(NodeObservation::order)
+        })
     }
 
     /// By all that stood while the old tuple did, each with the last vacancy of each `not`.
