@@ -45,7 +45,7 @@ The machine was busy, so times are rough. Counts are exact.
 | Notes from records: only the last commitment of each link is read in a block, and the batch that reopens a link is found by bisection | On 100 nodes, 5,005 pages a question became 4,800. On 2,400, that scan was 12% of the twelve answers and 28% of a withdrawal's; it was not measured there again. |
 | A call wakes the oldest free thread. They took turns before, so three calls in five could go to a thread with cold memory and a lowered priority. The second thread now stays. | See below |
 | A request cuts pieces out of bundles itself, and the node caches only bundles | The cache's share of a node's CPU fell from 12% to 5%. Where questions repeat, decoding again takes that back. Memory of `lab bench cost`: 550 to 370 MB. |
-| The asker frees the decoded pages of any finished job that has up to 4,096 | 370 to 350 MB there. Its CPU was 1 to 10% higher, which is within the noise. |
+| The asker frees the decoded pages of any finished job that has up to 4,096 | 370 to 350 MB there. Its CPU was 1 to 10% higher in two runs with no cache, and 1 to 3% lower in three with one. |
 | The linked form looks for hashes only where a branch or a fork has them | From 3 to 6% of a node's CPU to under 1%. `examples/pack` shows no gain beyond its noise. |
 
 The second and third were measured together, on 10 running nodes at the full rate on three cores, twice each in turn. The older binary was built with less inlining, which flatters the change.
@@ -57,6 +57,9 @@ The second and third were measured together, on 10 running nodes at the full rat
 | Page faults of the serving threads | 47,000; 48,000 | 24,000; 31,000 |
 
 None of these changes what a node records, or how.
+
+After this and the other changes of that day, the nodes of the same fleet spent 450 ms on a question, with 207 logs in a typical one. In 138 samples of their serving threads, the checks and their reads took 44%,
+of which the store took 25 points. Packing the reply took 9%, waking the network thread 8%, and decoding the request 5%. No function took over 5% by itself.
 
 ## The size of bundles
 
@@ -76,7 +79,7 @@ None of these changes what a node records, or how.
 
 | option | result |
 |---|---|
-| **A short scheduler slice** for the network and serving threads, at the same weight, so that a wake-up preempts at once | On nine busy nodes, replies went from 5.4, 19, 48 and 4.0, 14, 25 ms to 2.8, 8.8, 18 and 2.5, 8.3, 18. It needs Linux 6.12 and `sched_setattr`. We found no crate with a safe call for that, and the workspace forbids unsafe code. The patch has the script that set it. **Take it when `rustix` has the call.** |
+| **A short scheduler slice** for the network and serving threads, at the same weight, so that a wake-up preempts at once | On nine busy nodes, replies went from 5.4, 19, 48 and 4.0, 14, 25 ms to 2.8, 8.8, 18 and 2.5, 8.3, 18. **On 2,400 nodes it gave nothing:** 19, 45, 124 ms without it and 29, 72, 116 with it, in one run of each with other questions. It needs Linux 6.12 and `sched_setattr`. We found no crate with a safe call for that, and the workspace forbids unsafe code. The patch has the script that set it. |
 | `SCHED_IDLE` for the auditor | 4.8, 12, 24 and 3.5, 9.6, 27 ms in the same runs. It [kept a killed node alive](../bugs/killed-node-lingered.md) before. |
 | Replies at level -29 of zstd, which hardly compresses | Packing takes half the time, and a reply has 21 to 38% more bytes. That is about 17 ns for each byte saved, which we guess is near what a byte costs through TLS and a relay. |
 | One zstd frame for all columns of a bundle | 4% more disk, for 10 to 20% of a read at most |
