@@ -114,8 +114,10 @@ impl<'g, 'w> Runner<'g, 'w> {
 
     fn premises(&mut self, node: NodeId, keys: &Pattern) -> Option<&'w Premises> {
         let keys = Box::new(keys.clone());
+        // A try that is lost goes on, so that one wave brings all that the log lacks.
+        let is_given_up = self.unread.contains(&node) && self.graph.wanted.is_empty();
         let query = match self.departed.get(&node) {
-            _ if self.fleet.is_none() && self.unread.contains(&node) => return None,
+            _ if self.fleet.is_none() && is_given_up => return None,
             Some(&end) => WhyNotQuery::LeftPremises(keys, end),
             None if self.keeps_resets => WhyNotQuery::LinkedPremises(keys),
             None => WhyNotQuery::Premises(keys),

@@ -11,7 +11,8 @@ mod tester;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use inquest_proof::{Body, Gap};
+use inquest_lookups::{Task, WhyNotQuery};
+use inquest_proof::{Body, Gap, Id};
 use inquest_rules::{Pattern, Program, Value};
 use inquest_sealed::answer::{self, Action, Outcome};
 use inquest_sealed::notes::FleetNotes;
@@ -66,6 +67,8 @@ impl<'w> Graph<'w> {
         let is_last_try = self.wanted.is_empty() && self.put_aside.is_empty();
         if !is_last_try && self.floods() {
             self.ask_for_beliefs(root);
+        } else if !is_last_try {
+            self.ask_for_premises(root);
         }
         is_last_try.then_some(())?;
         let causes = self.causes_to_test();
@@ -89,6 +92,18 @@ impl<'w> Graph<'w> {
             self.go_by_tests(&causes);
         }
         Some(())
+    }
+
+    /// In a try that is lost: asks for what the test will start from, and so for all that this leads to.
+    fn ask_for_premises(&mut self, root: usize) {
+        let absences = self.vertices.iter().enumerate().filter_map(|(at, it)| match &it.id {
+            Id::Absent(node, keys) if !keys.address() => Some((at, *node, keys.keys_only())),
+            _ => None,
+        });
+        let starts = absences.filter(|(at, _, keys)| *at == root || self.is_choice_table(keys));
+        for (_, node, keys) in starts.take(FEW_CAUSES).collect_vec() {
+            self.find(node, &Task::Query(WhyNotQuery::Premises(Box::new(keys)).into()));
+        }
     }
 
     pub(super) fn suggest<'e>(&mut self, cure: impl IntoIterator<Item = &'e Edit>) {
