@@ -31,11 +31,11 @@
 ## Read or seen once, and not attempted
 
 - Notes: no test covers the wait for busy notaries, the prefetch of a job's senders, or the bound on a file's compressed notes. With 6 of 7 notaries stopped, a `why-not` took 6 s, untraced.
-  The links still cost each new window about 7 ms on 2,400 nodes. `ignored_inputs::sweep` was not run again after its last fix.
+  The links still cost each new window 2 to 6 ms on 2,400 nodes. `ignored_inputs::sweep` was not run again after its last fix.
 - Notes: after a `recover` of a cluster that was founded before roster format 5, earlier notes are held against records, so an answer can newly name a liar whose false notes it had taken as its word.
   `why` at a liar does not show as a lead the loss of its backup route, if that came over a second before its false step.
 - The [kernel](decisions/a-kernel-that-checks-drafts.md) runs no trials, so a draft can link a bystander of the same prefix or job, which then stays untested. The lists of observed tables are still the search's.
-  Its boundary is module privacy and not a crate, the files that implement `Prover` have about 5,900 lines, and its CPU cost has not been measured.
+  Its boundary is module privacy and not a crate, the files that implement `Prover` have about 5,900 lines.
 - Older saved answers: six true ones of 0.4.0 that were confirmed are now `REVISED`, while twelve that were not now pass. `crates/check/tests/lies/older/refused.txt` lists them, with 23 of 0.5.0.
   The notes on an older answer's absences, sends, resets and effects are its saver's word. In the 23 of `unrefuted.txt`, so is a wrong cause.
 - The notaries' log of notes: on 2,400 overloaded nodes, several notaries still lacked a volume after five minutes, although no question had a gap. [One cause](decisions/one-log-of-the-fleets-notes.md#wrong-guesses) is mended, and the next run logged no such warning. Volumes are fetched on the auditor's thread, which yields to all others.

@@ -104,6 +104,30 @@ fn a_lead_behind_any_number_of_liars_takes_no_search_of_a_large_fleets_logs() {
     }
 }
 
+/// The withdrawal starts a hunt on a grid. `r-25` takes its route from the liar at the far corner.
+#[test]
+fn a_why_not_behind_a_liar_ends_its_search_at_a_lead_that_cures() {
+    let across = (0..25).filter(|it| it % 5 < 4).map(|it| (it, it + 1, 1 + it as u32 % 3));
+    let links = across.chain((0..20).map(|it| (it, it + 5, 2))).chain([(24, 25, 1)]);
+    let mut stage = Stage::of(26, STANDARD, &links.collect_vec());
+    stage.nodes[24].conduct = Conduct::Stale;
+    stage.put(0, ORIGIN);
+    stage.wait(7);
+    let before = route_at(&stage, 25);
+    let withdrawal = format!("r-0@{}", stage.retract(0, ORIGIN));
+    stage.wait(7);
+    let from = stage.now;
+    stage.wait(7);
+    let old = stage.pattern(&missed(&stage, &before, &route_at(&stage, 25)).unwrap());
+    let mut question = stage.question(Subject::WhyNot { node: id(25), pattern: old });
+    question.scope.from = from;
+    let (walk, verdict) = stage.walk(question);
+    let answer = verdict.answer;
+    assert!(answer.complete && answer.names_a_liar() && shows(&answer, &withdrawal), "{answer:#?}");
+    let logs = walk.hints().iter().map(|it| it.0).unique().count();
+    assert!(logs < stage.nodes.len() / 2, "{logs} logs were read");
+}
+
 /// `r-2` draws the route of the liar `r-4` off the way that correct nodes would take.
 #[test]
 fn a_change_that_matters_only_because_of_a_second_liar_is_a_lead() {
@@ -315,6 +339,9 @@ fn reset(stage: &mut Stage, links: &[(usize, usize)]) {
 }
 
 fn routes(stage: &Stage) -> Routes {
-    let route = |node: usize| Some(stage.nodes[node].engine.select(&stage.pattern(ROUTE)).pop()?.1);
-    (0..ROUTERS).map(route).collect()
+    (0..ROUTERS).map(|node| route_at(stage, node)).collect()
+}
+
+fn route_at(stage: &Stage, node: usize) -> Option<Tuple> {
+    Some(stage.nodes[node].engine.select(&stage.pattern(ROUTE)).pop()?.1)
 }
