@@ -33,9 +33,17 @@ The host was shared and overloaded, so counts are firmer than times.
 
 Sixteen saved answers from the real fleet came out the same, and each result that a proof gave there was compared with a direct trial.
 
+## On 2,400 real nodes
+
+In the next run a typical question spent 63 ms in the verdict, where it had spent 1,096 ms. That is the gain of these changes and of others together, above all in how a withdrawal is explained.
+The slowest questions still spent 0.9 s there, and the verdict was about 30% of the client's CPU.
+
+A third of that is the setting up of trials. Each wave of logs brings new beliefs to pin, and both ends of the window are then settled again from the model without pins.
+Going on from the last wave's model would save at most 4% of the client's CPU, and was not built.
+
 ## Wrong guesses
 
-- **That the verdict is the asker's cost.** On written fleets it is 18 ms of the 128. Four fifths are lookups and replays of logs. The kernel takes under 1 ms.
+- **That the verdict is the asker's cost.** On written fleets it is 18 ms of the 128, and four fifths are lookups and replays of logs. The kernel takes under 1 ms.
 - **That slow `why-not`s are slow in their trials.** The slowest followed a whole hunt behind a liar, through most logs of the fleet.
 - **That the search can end once the asked value comes back in the model.** Behind a liar that value may have stood only by the lie. Then the test is whether the key has any value.
 

@@ -11,3 +11,5 @@ Every answer was saved, and passed `check`.
 
 Of the five, three show the withdrawal as a lead where it had been a cause. In one, a rise of the asked node's own link makes up 15 of its final cost of 33,
 and is now neither a cause nor a lead, with no `LIMIT` line. The fifth also lost a rise of the asked node's own link.
+
+The two missing rises were bugs, and are mended. The three withdrawals stay leads on purpose, since each trail to them passes a false step.
