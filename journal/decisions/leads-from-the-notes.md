@@ -60,6 +60,7 @@ An answer beside a liar runs one more set of trials. If all trails of a dead val
 - **"A lost route needs no comparison."** Beside a broken trail, a comparison can still verify another cause. One answer fell from three causes to leads.
 - **"Only what takes the value away is a cause."** A trial on real nodes found two more kinds. A cost rise on the standing part of a dead route alters it. A filter that would have ended the route by itself is a cause beside the withdrawal.
   Both now send the question to the full search. To tell whether a change near a dead route matters, the trials run once more with the keeper's offers pinned.
+- **"A dead value is always off the notes, so that need not stop the trials."** Only beliefs at the period's start count for that. Where those differ, the notes now add and drop no cause.
 - **"Prefetch every trace from the asker."** Most later traces have their pages at hand, and a log that is out on a guess holds up the walk.
 
 ## Tried and dropped
@@ -77,4 +78,6 @@ Both are in [one patch](further-guesses.patch). Figures are mean trips for 29 an
 - **CPU and bytes.** A withdrawal on 1,000 nodes reads about 225 logs and 4.5 MB. A third of the lookups' time confirms peers, five times each, a quarter replays the senders behind a fold, and a sixth replays steps. The promises need all three.
 - **Short hunts are not folded.** In an overloaded fleet a dead route can follow eight changes or fewer. Its last trail then has up to 18 nodes, with all their peers.
 - **A churned prefix beside resets** still takes up to 45 trips. The comparison key by key goes hop by hop, and each trail that is added moves the trials' period, which reads lagging nodes' notes again.
+- **A dead route that stands on a node which is cut off** has no dead end, so it gets the pinned trials. Each node that they read adds its other dead offers, and each of those takes a wave: 13 of 27 tries in a saved answer of 73 trips on 2,400 nodes.
+  Live answers of that run have the same tail, with a few lookups in each wave.
 - **Causes that trials add** take a wave for their links, one for their way, one for its peers and one for disputes: up to 19 trips in all.

@@ -64,6 +64,25 @@ fn the_withdrawal_of_a_route_that_a_liar_keeps_is_shown_whatever_its_notes_say()
     }
 }
 
+/// By the notes, `r-2` would fall back on the far origin `r-5`. Its log has a better offer, which `r-3` has long kept.
+#[test]
+fn the_loss_of_a_backup_that_a_kept_route_outranks_is_no_cause() {
+    let links = [(0, 1, 1), (1, 2, 1), (2, 3, 2), (3, 0, 2), (1, 5, 50)];
+    let mut stage = Stage::of(17, STANDARD, &links);
+    [0, 5].into_iter().for_each(|origin| _ = stage.put(origin, ORIGIN));
+    stage.put(2, &format!("deny(r-3, {PREFIX})"));
+    stage.wait(7);
+    stage.nodes[3].conduct = Conduct::Stale;
+    stage.retract(0, "link(r-3, 2)");
+    stage.wait(30);
+    let from = stage.now;
+    stage.retract(1, "link(r-5, 50)");
+    let withdrawal = format!("r-0@{}", stage.retract(0, ORIGIN));
+    stage.wait(7);
+    let answer = why_from(&stage, 2, from).1;
+    assert_eq!(answer.root_causes, [withdrawal], "{answer:#?}");
+}
+
 /// `r-3` keeps the withdrawn route of `r-4`. The first rise is on that route, and the second turns it off a link.
 #[test]
 fn a_change_that_alters_a_route_which_a_liar_keeps_is_a_cause() {

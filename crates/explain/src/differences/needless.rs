@@ -91,11 +91,6 @@ impl<'w> Graph<'w> {
         {
             return None;
         }
-        for &&place in &further {
-            self.add_cause(&mut causes, vec![(place, &[])], last, true, is_sound);
-            self.note_leap(last, place, is_sound);
-            self.trails.tests.passed.insert(place);
-        }
         if !needed.lasting.is_empty() {
             let direct = trails.iter().filter_map(|trail| self.direct_cause(trail));
             let is_undone =
@@ -105,6 +100,15 @@ impl<'w> Graph<'w> {
             if !further.is_empty() {
                 causes.idle.extend(self.mended_reset(change, &trails[0]));
             }
+        }
+        // Notes that the logs contradict may bear the trails out or give leads, but add or drop no cause.
+        if run.is_off_the_logs && (is_sound && !further.is_empty() || !causes.idle.is_empty()) {
+            return None;
+        }
+        for &&place in &further {
+            self.add_cause(&mut causes, vec![(place, &[])], last, true, is_sound);
+            self.note_leap(last, place, is_sound);
+            self.trails.tests.passed.insert(place);
         }
         Some(causes)
     }
