@@ -42,7 +42,17 @@ That fleet was asked for 9,000 events a second, over twice what it could record,
 
 At 5,000 events a second the reasons were counted. Before, the first 64 resets came 45 s into the load, and 165 of 224 were `Silent`. After, none of 44 was: all came from senders whose messages had waited a minute.
 
+## The next run on 2,400 nodes
+
+There was no storm of resets, and the routes converged. But one machine had 52% of its time stolen by its host. Its 15 nodes were overdue in turns, and two were cut off, so 76% of the answers were judged wrong.
+
+- Of its 178 warnings, the longest wait was for copies in 119, for the seal in 42, and for the block in 17. Its nodes changed witnesses 458 times in six minutes, and a new witness has to catch up first.
+- **Niceness had no effect on those machines**, and we do not know why. Replays waited 7.5 times as long as they ran, and recorders 7.6 times. Replays took 1.7 of the 4.4 cores that it got.
+
+So replays now rest by themselves while their node is overdue and they are starved: `node/src/respite.rs`. Only that rule is tested. Its gain was not measured, since it takes such a machine.
+
 ## What is left
 
+- A starved owner takes its own slow network thread for slow witnesses. Its patience grows only with the delay of its own timer.
 - A hub that stays overloaded for over a minute has its links reopened. That is the only way to skip sends that are logged.
 - Nothing is sealed while a snapshot is packed, at about 0.6 µs a tuple. On a twelfth of a core the hub was 15 s behind, and 18 s would cut it off. A snapshot that comes a few blocks after its position would end that, and needs a new format.

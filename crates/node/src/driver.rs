@@ -17,6 +17,7 @@ use crate::app::Writes;
 use crate::board::Board;
 use crate::clock::Clock;
 use crate::inboxes::{GossipJob, Inboxes, Job};
+use crate::respite::{Effort, Respite};
 use crate::subscription::Subscribers;
 
 /// The longest that a stream of inputs keeps a machine from its outputs and its timer.
@@ -49,7 +50,17 @@ pub(crate) fn drive(node: &Handles, role: Role, machine: Box<dyn Machine>) {
     let (outputs, stretch_ms) = (Vec::new(), STRETCH_MS);
     let mut driver = Driver { node, role, machine, outputs, turn: 0, in_round: true, stretch_ms };
     let (inbox, mut next_round) = (node.inboxes.machine(role), NEVER);
+    let mut respite = Respite::default();
     while inbox.wait(node.clock.instant(driver.machine.next_deadline().min(next_round))) {
+        if role == Role::Auditor {
+            let effort = Effort::of(|| {
+                driver.take_inputs();
+                driver.take_timer();
+            });
+            let is_overdue = node.board.status.borrow().is_overdue;
+            std::thread::sleep(respite.after(Instant::now(), is_overdue, effort));
+            continue;
+        }
         if role == Role::Owner {
             let now = node.clock.now().steady;
             let due = now >= next_round.min(driver.machine.next_tick());

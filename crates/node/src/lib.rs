@@ -31,6 +31,7 @@ pub mod monitor;
 mod notes;
 mod queue;
 mod recovery;
+mod respite;
 mod roster;
 mod serving;
 mod shifts;

@@ -88,6 +88,9 @@ pub struct Status {
     /// It records, but a damaged or oversize block keeps witnesses from taking its log.
     #[serde(skip)]
     pub needs_operator: bool,
+    /// It records, but its row in the seal ends seconds before the horizon.
+    #[serde(skip)]
+    pub is_overdue: bool,
     /// Neither its disk nor a keeper has the log that the seal names.
     pub lacks_sealed_log: bool,
     pub incarnation: Incarnation,

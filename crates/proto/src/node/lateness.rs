@@ -15,6 +15,12 @@ pub(super) struct Stages {
     pub horizon: Time,
 }
 
+impl Stages {
+    pub fn is_overdue(&self) -> bool {
+        self.horizon.ms_since(self.sealed) >= LATE_MS
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Lateness {
     /// On the steady clock.
@@ -23,7 +29,7 @@ pub(super) struct Lateness {
 
 impl Lateness {
     pub fn review(&mut self, now: Time, stages: Stages, witnesses: impl FnOnce() -> String) {
-        if stages.horizon.ms_since(stages.sealed) < LATE_MS || now < self.next_warning {
+        if !stages.is_overdue() || now < self.next_warning {
             return;
         }
         self.next_warning = now.plus_ms(REPEAT_MS);

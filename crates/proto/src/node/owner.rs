@@ -594,6 +594,7 @@ impl Owner {
                         sealed: self.sealed_head().closed,
                         horizon: status.horizon,
                     };
+                    status.is_overdue = stages.is_overdue();
                     self.lateness.review(now.steady, stages, || replicator.describe_witnesses());
                 }
                 if self.is_rolled_back() {
