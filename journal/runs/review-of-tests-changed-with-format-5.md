@@ -136,3 +136,14 @@ By a model that wrote none of them, from the diffs.
 | `RECOVER` advice (`6abc6444`), checkpoints (`c4e9d19d`) | As asked, with a control. |
 
 Still without a test: `is_kept_after_its_cause`, and a relay that replays an older seal.
+
+## Older answers that were labelled anew, and the order of the benchmark's checks
+
+By a model that wrote neither.
+
+| change | verdict |
+|---|---|
+| Nine answers of 0.5.0 now count as wrong (`bee93fc1`) | Right. No file changed. Eight come from that release's own `known_issue_` tests. The ninth, `…any_system-448`, says `withdrawn` of a value that never stood, a bug that is mended since. |
+| That ninth is now in `unrefuted.txt` (`0d0f7568`) | **Weaker.** It was `REVISED`, and now passes offline with its wrong outcome, since today's search reads more than its proof has. Its cause is true and marked, and the `CHECKS` line calls the outcome that release's word. It is a known issue with a test. |
+| `refused.txt` went from 29 names to 4 | Nine by those labels. The other 16 must now pass, which is stricter. |
+| A running node under `cut_off` is the benchmark's last check (`9327d1b1`) | As strict. Such an answer is still wrong and counts under `wrong`. Only the reason changes where it has a second mistake. |
