@@ -26,6 +26,10 @@
 | `sim` 20000002028, 20000000222, 12000002272, 12000001894, 20000000248, 31000001695; `history` 5120013; sequences 413, 2442, 47427 | They pass now, and were never traced. |
 | `lab bench incident --nodes 1000 --rate 30 --window-s 20 --qps 3 --seconds 30`, 661207, on 0.5.0 | 17 of 90 answers were judged wrong in one run of three, and not kept. The benchmark dated a planted write by its last try, so a window could begin after it. That is mended, and is the likely cause. |
 | `lab bench incident` on 300 nodes, 831461, at `a59c6cc9` | On a saturated host, four `why`s found no change where the benchmark expected a route. The route may never have come. Untraced. |
+| `rr` 57031000067 | **An unmarked bystander.** A link is reset and comes back while a value counts down round a loop. `why --from` calls its return a tested cause, beside the true one. |
+| `rr` 57031000268 | `why` of a choice omits the change of rules that ended the result of the choice before. |
+| `rr` 57000000511; `rr16` 57020000072 | `why-not` omits a link whose lower cost would be a cure, beside two true causes. It says `never_originated`, with a `LIMIT` line, where a choice would do. |
+| `observed::sweep` 57510211, 57500284 | `why-late` dates a hold from the end that lasted, and not from an earlier one that was lifted. `why` has an untested bystander, a frozen copy. |
 | `why-not` about a route that a paused node has yet to take, staged on six nodes | The cause, the message that waits for that node, is true and tested. Its cure also reconnects the next hop, and that reset has no vertex. |
 
 ## Read or seen once, and not attempted
@@ -83,7 +87,7 @@
 | sweep | run since 0.5.0, on changing builds |
 |---|---|
 | 20,000 simulator seeds | 240, at `45ee0cb4`, of which none broke |
-| 100,000 random questions with no unmarked wrong cause | About 111,000 `why` and `effects`, with 30 finds; 13,500 `why-not`s, with 4; 12,000 of all verbs beside deadlines, with 5; 54,826 on observed tables, with 7. For 0.6.0, about 71,000 more of all verbs, with 13 finds, and none with `INQUEST_IDLE`. Those that are left are above. |
+| 100,000 random questions with no unmarked wrong cause | [101,726 on one build](runs/a-hundred-thousand-questions.md), with one. It is marked since. Those that are left are above. |
 | 50 history runs in a row, and 10 on 24 nodes | Only those of CI |
 
 ## Filed blocks

@@ -94,6 +94,15 @@ fn what_an_excluded_node_withdrew_stays_withdrawn() {
     }
 }
 
+/// No cure is found, since nobody has the prefix. But none could do without that node.
+#[test]
+fn a_next_hop_that_is_excluded_keeps_any_route_away() {
+    let mut stage = Stage::converged(&[(0, 1, 1), (1, 2, 1)]);
+    exclude(&mut stage, 1, Standing::Retired);
+    let answer = stage.why_not(2, "route(11.0.0.0/8, r-1)");
+    assert!(answer.is_clean() && answer.outcome == Some(Outcome::Filtered), "{answer:#?}");
+}
+
 #[test]
 fn an_older_withdrawal_does_not_hide_the_exclusion_of_the_last_origin() {
     for standing in EXCLUDED {

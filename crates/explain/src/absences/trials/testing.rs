@@ -117,14 +117,27 @@ impl<'w> Graph<'w> {
             causes.iter().filter(|it| !matches!(it.thing, Thing::Refused(_))).collect_vec();
         let failed = causes.iter().map(|it| it.at).filter(|&at| !self.vertices[at].tested);
         let failed: HashSet<_> = failed.collect();
+        let first = self.why_not.reasons.first();
+        let is_certain =
+            first.is_some_and(|it| it.0 == Reason::Excluded && self.is_asked_peer(it.2));
         if failed.len() < causes.len() {
             self.why_not.reasons.sort_by_key(|it| failed.contains(&it.2));
         } else if let Some(first) =
             self.why_not.reasons.first_mut().filter(|it| failed.contains(&it.2))
             && !self.why_not.tests.behind_dead_ends.contains(&first.2)
+            && !is_certain
         {
             first.1 = Outcome::Unknown;
         }
+    }
+
+    /// Whether the question itself names the sender of an absent message, as a next hop does.
+    fn is_asked_peer(&self, at: usize) -> bool {
+        let asked =
+            self.question.subject.about().1.zip(self.pattern_of(at).and_then(Pattern::peer));
+        asked.is_some_and(|(it, peer)| {
+            self.rules.pattern_values(it).contains(&Some(Value::Node(peer)))
+        })
     }
 
     /// What allows a choice is a cause if the choice is. The trial that found it has taken it away.

@@ -148,6 +148,7 @@ impl<'w> Graph<'w> {
             let mut is_chain = true;
             for &at in self.trails.from.get(&start).map_or(&[start][..], Vec::as_slice) {
                 is_chain &= !self.renews_derived(at) || is_direct && self.only_renews(goal);
+                is_chain &= self.only_ends_a_reset(at) != Some(true);
                 if self.is_cause(at) && (is_direct || at != goal) {
                     links.push(Link { cause: at, goal, is_direct, is_chain });
                 }
@@ -164,6 +165,20 @@ impl<'w> Graph<'w> {
 
     fn is_cause(&self, at: usize) -> bool {
         self.step_at(at).is_some_and(|it| it.standing) || self.direct_cause(&[at]).is_some()
+    }
+
+    /// Whether a send with a new value has brought back what a reset on its link took. The old value would have done
+    /// that too, once the link was back.
+    fn only_ends_a_reset(&self, at: usize) -> Option<bool> {
+        self.trails.bursts?.main().filter(|it| it.before.is_some() && it.before == it.after)?;
+        let (send, sender) = (self.step_at(at)?, self.vertices[at].id.node());
+        let sent = &send.record.entry.event().filter(|it| it.tuple.is_outgoing())?.tuple;
+        let is_by_session =
+            matches!(self.entry_at(self.vertices[at].trigger?)?, Entry::Open { .. });
+        let first = self.trails.from.get(self.trails.burst_ends.first()?.get(1)?)?.last()?;
+        let is_own_reset = self.vertices[*first].id.node() == sent.peer()
+            && matches!(*self.entry_at(*first)?, Entry::Reset { peer, .. } if peer == sender);
+        Some(is_own_reset && send.before.is_some() && !is_by_session)
     }
 
     /// A send that is repeated after a reset is news to its receiver.
