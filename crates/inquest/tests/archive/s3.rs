@@ -59,8 +59,13 @@ impl Server {
         .args(["s3", "filer"].map(|it| format!("-{it}.localSocket={data}/{it}")))
         .args(flags.as_flattened().iter().zip(ports).map(|(flag, port)| format!("{flag}={port}")));
         let log = std::fs::File::create(fleet.cluster.path("logs/weed")).unwrap();
-        let process =
-            weed.current_dir(&data).stdout(Stdio::null()).stderr(log).spawn().expect("SeaweedFS");
+        let process = weed
+            .current_dir(&data)
+            .env("TMPDIR", &data)
+            .stdout(Stdio::null())
+            .stderr(log)
+            .spawn()
+            .expect("SeaweedFS");
         let server = Self { process, port: ports[0] };
         eventually(|| TcpStream::connect(("127.0.0.1", server.port)).map_err(|it| it.to_string()));
         let versioning =

@@ -23,39 +23,12 @@ const OLD_DAY: u64 = DAYS - 29;
 const THINNED_RATE: u32 = 100;
 /// Long enough for the load to have originated all its prefixes.
 const FILL_MS: u64 = 15_000;
-/// With an archive, the days have to fill a file of each log, and the old one has this long of the full load.
-const ARCHIVED_DAILY_S: u64 = 110;
-const LOADED_MS: u64 = 45_000;
 
 impl Bench {
     pub(super) async fn old(&mut self) -> Result<()> {
-        let (is_archived, mut full_rate) = (self.options.archive.is_some(), THINNED_RATE);
-        if is_archived {
-            (self.options.daily_s, full_rate) =
-                (self.options.daily_s.max(ARCHIVED_DAILY_S), self.options.own_rate());
-        }
-        let (began, daily_ms) =
-            (Time::now().minus_ms(DAYS * DAY_MS + 3_600_000), self.options.daily_s * 1_000);
-        let mut past = Past::begin(&self.lab, began, full_rate)?;
-        past.run(FILL_MS);
-        eprintln!("writing {DAYS} days, with {} s of recording in each", self.options.daily_s);
-        let mut old = Vec::new();
-        for day in 1..=DAYS {
-            past.set_rate(THINNED_RATE);
-            past.run(daily_ms);
-            if day == OLD_DAY + 1 {
-                past.set_rate(full_rate);
-                past.run(if is_archived { LOADED_MS } else { 0 });
-                *self.past.get_mut() = Some(past);
-                old = self.plant_everyday().await?;
-                past = self.past.get_mut().take().expect("planting leaves the past in place");
-            }
-            past.switch_on_at(began.plus_ms(day * DAY_MS))?;
-            // Ctrl-C is heard only between steps.
-            tokio::task::yield_now().await;
-        }
-        past.end()?;
-
+        let is_archived = self.options.archive.is_some();
+        let old =
+            if is_archived { self.write_one_file().await? } else { self.write_days().await? };
         self.lab.bring_up().await?;
         if is_archived {
             self.await_archive().await?;
@@ -66,8 +39,6 @@ impl Bench {
         let (cases, recent) = (old, self.ask_cold(&recent).await?);
         let mut old = self.ask_cold(&cases).await?;
         let usage = super::meter::usage(&self.lab).await;
-        self.figures.put("recorded_days", DAYS);
-        self.figures.put("recorded_s_each_day", self.options.daily_s);
         self.figures
             .put("fleet_events", usage.iter().flatten().map(|node| node.events).sum::<u64>());
         self.restart_cold().await?;
@@ -84,6 +55,34 @@ impl Bench {
         self.figures.measure("old_to_recent_p99", old.wait_ms(0.99) / recent.wait_ms(0.99));
         old.put_answers("", &mut self.figures);
         Ok(())
+    }
+
+    /// Gives the old questions.
+    async fn write_days(&mut self) -> Result<Vec<Case>> {
+        let (began, daily_ms) =
+            (Time::now().minus_ms(DAYS * DAY_MS + 3_600_000), self.options.daily_s * 1_000);
+        let mut past = Past::begin(&self.lab, began, THINNED_RATE)?;
+        past.run(FILL_MS);
+        eprintln!("writing {DAYS} days, with {} s of recording in each", self.options.daily_s);
+        let mut old = Vec::new();
+        for day in 1..=DAYS {
+            past.run(daily_ms);
+            if day == OLD_DAY + 1 {
+                (past, old) = self.plant_in(past).await?;
+            }
+            past.switch_on_at(began.plus_ms(day * DAY_MS))?;
+            // Ctrl-C is heard only between steps.
+            tokio::task::yield_now().await;
+        }
+        self.figures.put("recorded_days", DAYS);
+        self.figures.put("recorded_s_each_day", self.options.daily_s);
+        past.end().map(|()| old)
+    }
+
+    async fn plant_in(&mut self, past: Past) -> Result<(Past, Vec<Case>)> {
+        *self.past.get_mut() = Some(past);
+        let cases = self.plant_everyday().await?;
+        Ok((self.past.get_mut().take().expect("planting leaves the past in place"), cases))
     }
 
     /// Its witnesses have to rebuild its old blocks.

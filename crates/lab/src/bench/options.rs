@@ -145,7 +145,7 @@ pub struct Options {
     /// old: how long the fleet records on each day of its past
     #[arg(long, value_name = "SECONDS", default_value_t = 10, value_parser = value_parser!(u64).range(5..=80_000))]
     pub daily_s: u64,
-    /// old: move the past to s3://BUCKET/PREFIX or file://FOLDER. The day that is asked about has the full load
+    /// old: move the past to s3://BUCKET/PREFIX or file://FOLDER. The minute that is asked about has the full load
     // Measures answers from an archive (journal/decisions/an-archive-of-whole-blocks.md). Off because the
     // past then takes minutes to write. Turn it on after a change to which pages a question reads.
     #[arg(long, value_name = "URL")]

@@ -188,7 +188,8 @@ impl Compaction {
 
     /// A block and the offset of its frame. Damage is an error.
     fn read(&self, number: u64) -> io::Result<Option<(u64, Stored)>> {
-        let segment = self.store.segment(number)?.ok_or_else(|| interrupted("has expired"))?;
+        let segment =
+            self.store.segment(number)?.ok_or_else(|| interrupted("has expired or is archived"))?;
         let Some(frame) = for_certain(segment.frame(number))? else { return Ok(None) };
         let found = for_certain(segment.block_at(frame, number))?;
         found.map(|stored| Some((frame, stored))).ok_or_else(|| interrupted("has a damaged block"))

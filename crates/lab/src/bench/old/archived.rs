@@ -6,14 +6,40 @@ use std::time::{Duration, Instant};
 use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use inquest_net::{Request, Response};
-use inquest_roster::NodeId;
+use inquest_roster::{NodeId, Time};
 
+use super::{DAY_MS, FILL_MS, THINNED_RATE};
 use crate::bench::Bench;
+use crate::bench::judge::Case;
+use crate::sim::Past;
 
+/// Of the full load, before the causes are planted.
+const LOADED_MS: u64 = 45_000;
+/// Enough blocks to fill a file.
+const THINNED_S: u64 = inquest_archive::SEGMENT_BLOCKS;
 const PATIENCE: Duration = Duration::from_secs(900);
 const POLL: Duration = Duration::from_millis(100);
 
 impl Bench {
+    /// One run of 29 days ago, whose start has the full load and the causes. Gives the questions about them.
+    pub(super) async fn write_one_file(&mut self) -> Result<Vec<Case>> {
+        let began = Time::now().minus_ms(29 * DAY_MS);
+        let mut past = Past::begin(&self.lab, began, self.options.own_rate())?;
+        past.run(FILL_MS + LOADED_MS);
+        let (mut past, cases) = self.plant_in(past).await?;
+        eprintln!("writing {THINNED_S} s more, at {THINNED_RATE} events a node a second");
+        past.set_rate(THINNED_RATE);
+        for _ in 0..THINNED_S {
+            past.run(1_000);
+            // Ctrl-C is heard only between steps.
+            tokio::task::yield_now().await;
+        }
+        // A day brings a snapshot, before which the file is due.
+        past.switch_on_at(began.plus_ms(DAY_MS))?;
+        past.run(FILL_MS);
+        past.end().map(|()| cases)
+    }
+
     /// Waits until no correct node has the first file of any log.
     pub(super) async fn await_archive(&mut self) -> Result<()> {
         eprintln!("waiting for the nodes to move their old files");
