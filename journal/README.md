@@ -14,6 +14,7 @@ Each entry describes its own time, so a later one may replace it. [The manual](.
 **Logs**
 
 - [Derivations are stored](decisions/stored-derivations.md), so a question follows pointers and never replays history. Witnesses keep [old blocks as inputs alone](decisions/the-cold-form.md).
+- Old history goes to [an archive of whole blocks](decisions/an-archive-of-whole-blocks.md), which each keeper reads back before it deletes its own.
 - A log is a [tree of hashed pages](decisions/history-tree.md), [encoded by column](decisions/log-encoding.md), with an [index that proves a key's version](decisions/log-index.md) and [directories that let a search skip blocks](decisions/directories.md).
 - A block's [records are filed by key](decisions/filed-blocks.md). [The cost of a lookup](decisions/the-cost-of-a-lookup.md) is mostly the bundles that it opens.
 - Nodes [sign one batch for each peer and tick](decisions/links.md), after [one sync](decisions/one-sync-a-write.md). A link [outlasts a pause or a restart](decisions/links-through-absences.md), and the log [says when its node was away](decisions/a-log-says-when-its-node-was-away.md).

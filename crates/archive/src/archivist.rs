@@ -109,7 +109,7 @@ struct Job<'a> {
 
 impl Archivist {
     pub fn new(me: NodeId, reader: Reader) -> Self {
-        Self { me, reader, logs: BTreeMap::new() }
+        Self { me, reader: reader.narrow(), logs: BTreeMap::new() }
     }
 
     /// Moves at most one file of the log, and sees to its upkeep. True if there may be more to do at once.

@@ -1,6 +1,6 @@
 //! Reads archived pages for questions.
 //!
-//! A request to the store takes about as long for a megabyte as for a page, and the pages of one question lie
+//! A request to the store takes little longer for a few megabytes than for a page, and the pages of one question lie
 //! close together. So it reads whole *windows*, and keeps them for a few seconds.
 
 use std::ops::Range;
@@ -20,8 +20,11 @@ use crate::archive::LogFolder;
 use crate::copy::{FileCopy, is_proven, part_of};
 use crate::{Archive, Version};
 
-const WINDOW_BYTES: u64 = 1 << 20;
-const CACHE_BYTES: u64 = 64 << 20;
+/// See journal/decisions/an-archive-of-whole-blocks.md for other sizes.
+const WINDOW_BYTES: u64 = 4 << 20;
+/// For upkeep, which reads single blocks.
+pub(crate) const NARROW_WINDOW_BYTES: u64 = 256 << 10;
+const CACHE_BYTES: u64 = 128 << 20;
 const KEPT: Duration = Duration::from_secs(10);
 /// A request that has failed is not made again for each page.
 const FAILURE_KEPT: Duration = Duration::from_secs(1);
@@ -32,11 +35,12 @@ const MAX_LISTINGS: usize = 256;
 pub struct Reader {
     archive: Arc<Archive>,
     rosters: Rosters,
+    width: u64,
     windows: Arc<Cache<WindowId, Kept<Bytes>, WindowWeight>>,
     listings: Arc<Cache<String, Kept<Vec<FileCopy>>>>,
 }
 
-type WindowId = (String, Version, u64);
+type WindowId = (String, Version, Range<u64>);
 /// What the store gave, and until when that holds.
 type Kept<T> = (Option<T>, Instant);
 
@@ -57,12 +61,22 @@ impl Reader {
         let options = options.hot_allocation(0.5).build().expect("the options are complete");
         let (hasher, lifecycle) = (DefaultHashBuilder::default(), DefaultLifecycle::default());
         let windows = Arc::new(Cache::with_options(options, WindowWeight, hasher, lifecycle));
-        Self { archive, rosters, windows, listings: Arc::new(Cache::new(MAX_LISTINGS)) }
+        Self {
+            archive,
+            rosters,
+            width: WINDOW_BYTES,
+            windows,
+            listings: Arc::new(Cache::new(MAX_LISTINGS)),
+        }
     }
 
     /// The same, for logs that later versions of the roster have added too.
     pub fn under(&self, rosters: Rosters) -> Self {
         Self { rosters, ..self.clone() }
+    }
+
+    pub(crate) fn narrow(self) -> Self {
+        Self { width: NARROW_WINDOW_BYTES, ..self }
     }
 
     pub fn archive(&self) -> &Arc<Archive> {
@@ -86,7 +100,7 @@ impl Reader {
         let (folder, file) = (LogFolder::of(store.owner(), &self.rosters), number / SEGMENT_BLOCKS);
         let mut read_in = |copy: &FileCopy, frame, version: &dyn Fn(u64) -> Version| {
             let window = |piece, range| self.window(copy.piece(piece), version(piece), range);
-            read(frame, &|range| copy.frames(range, WINDOW_BYTES, window))
+            read(frame, &|range| copy.frames(range, self.width, window))
         };
         let checked =
             store.read_stub(file, |catalog| catalog.frame(number)).and_then(|(receipt, frame)| {
@@ -103,7 +117,7 @@ impl Reader {
     }
 
     fn window(&self, name: String, version: Version, range: Range<u64>) -> Option<Bytes> {
-        let id = (name, version, range.start);
+        let id = (name, version, range.clone());
         self.cached(&self.windows, &id, || Some(self.archive.read(&id.0, &id.1, range).ok()?.0))
     }
 

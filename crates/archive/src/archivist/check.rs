@@ -14,9 +14,9 @@ use inquest_store::{
 
 use super::{Job, paced};
 use crate::copy::{FileCopy, is_proven, is_under, part_of};
+use crate::reader::NARROW_WINDOW_BYTES;
 
 const WHOLE_WINDOW_BYTES: u64 = 4 << 20;
-const SPOT_WINDOW_BYTES: u64 = 256 << 10;
 
 pub(super) struct Passed {
     pub receipt: Receipt,
@@ -94,7 +94,9 @@ impl Job<'_> {
         anchor: &Head,
         wanted: Option<u64>,
     ) -> io::Result<Option<Passed>> {
-        let Some(reading) = Reading::open(self, copy, SPOT_WINDOW_BYTES)? else { return Ok(None) };
+        let Some(reading) = Reading::open(self, copy, NARROW_WINDOW_BYTES)? else {
+            return Ok(None);
+        };
         let Some(last) = blocks_of(copy).rfind(|&it| reading.lists(it)) else { return Ok(None) };
         let pages = self.reaching.in_passing();
         if let Some(wanted) = wanted.filter(|&it| it != last)
