@@ -11,8 +11,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::Job;
 use crate::sample::SAMPLED_TASKS;
 
-/// Only those of the latest blocks are named beyond this.
-const MAX_CACHED: usize = 4_096;
+/// Only those of the latest blocks are named beyond this: by a job that only confirms, and by any other.
+const MAX_CACHED: [usize; 2] = [1_024, 4_096];
 
 /// An id is written as its step from the one before, with one of these in the lowest two bits. What that leaves
 /// open follows. The step to another block is a number of its own.
@@ -28,7 +28,7 @@ impl Job {
         let Some(cache) = self.pages.cache().filter(|_| is_sparse && self.names_cached) else {
             return holds;
         };
-        let mut cached = cache.latest_ids(self.node(), MAX_CACHED);
+        let mut cached = cache.latest_ids(self.node(), MAX_CACHED[usize::from(self.breadth > 0)]);
         for page in self.check.lacking() {
             _ = cached.binary_search(&page.id).map(|at| cached.remove(at));
         }

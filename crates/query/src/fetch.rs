@@ -9,10 +9,12 @@
 
 mod blocks;
 mod wave;
+mod window;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -28,6 +30,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tracing::debug;
 
 use self::wave::Wave;
+pub(crate) use self::window::Window;
 use crate::budget::Allowance;
 use crate::lane::{Lane, Size};
 use crate::latency::{Pace, for_bytes, prompt};
@@ -46,6 +49,8 @@ const CROWD_WAIT: [Duration; 2] = [Duration::from_millis(300), Duration::from_se
 const HEAD_START_GROWTH: u32 = 2;
 /// A correct node that has nothing of use sends no more than this.
 const SMALL_REPLY_BYTES: usize = 64 << 10;
+/// A question's first so many races do not wait for the [`Window`], so that a brief one waits for no other.
+const FREE_RACES: usize = 24;
 
 /// Fetches for one question. Cheap to clone.
 #[derive(Clone)]
@@ -59,6 +64,7 @@ pub(crate) struct Fetcher {
     winners: Arc<Mutex<HashMap<NodeId, NodeId>>>,
     pace: Arc<Mutex<Pace>>,
     wave: Wave,
+    races: Arc<AtomicUsize>,
     /// The bytes of all replies so far. One job alone can outgrow a question's memory.
     received: watch::Sender<u64>,
     called_off: watch::Sender<()>,
@@ -100,7 +106,8 @@ enum Hedge {
 
 impl Fetcher {
     pub fn new(sources: Sources, lane: Lane, allowance: Allowance) -> Self {
-        let (dead_ends, winners, pace, wave, received, called_off, gate) = Default::default();
+        let (dead_ends, winners, pace, wave, races, received, called_off, gate) =
+            Default::default();
         Self {
             sources,
             lane,
@@ -109,6 +116,7 @@ impl Fetcher {
             winners,
             pace,
             wave,
+            races,
             received,
             called_off,
             gate,
@@ -144,7 +152,7 @@ impl Fetcher {
             let advanced;
             (job, advanced) = match job.is_only_a_guess() {
                 true => (self.guess(job, &mut called_off).await, false),
-                false => Race::new(&self, &job).run(job).await,
+                false => self.race(job).await,
             };
             if !job.is_done() && !advanced {
                 debug!(log = job.node().0, is_a_guess = job.is_only_a_guess(), "gave up");
@@ -154,6 +162,16 @@ impl Fetcher {
             }
         }
         job
+    }
+
+    /// Large questions give way at the nodes, so their jobs would fill the window for long.
+    async fn race(&self, job: Job) -> (Job, bool) {
+        let race = Box::pin(async { Race::new(self, &job).run(job).await });
+        if self.lane.is_large() || self.races.fetch_add(1, Relaxed) < FREE_RACES {
+            race.await
+        } else {
+            self.sources.window().run(self.lane.began(), race).await
+        }
     }
 
     /// Pages that may not be needed are asked of one prompt source, and not waited for once they are late.

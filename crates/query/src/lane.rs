@@ -117,6 +117,10 @@ impl Lane {
         &self.0.stopwatch
     }
 
+    pub fn began(&self) -> Option<Instant> {
+        self.0.began
+    }
+
     /// Whether the nodes should let other questions go first.
     pub fn is_large(&self) -> bool {
         self.0.is_large.load(Relaxed)

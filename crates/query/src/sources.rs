@@ -13,6 +13,7 @@ use parking_lot::{Mutex, MutexGuard};
 use quick_cache::sync::Cache;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::fetch::Window;
 use crate::latency::{Latency, very_late};
 use crate::liveness::{DOUBT, Liveness};
 use crate::read::{Served, bare_request, read};
@@ -37,6 +38,7 @@ pub(crate) type Reply = (NodeId, Result<Served, CallError>);
 pub(crate) struct Sources {
     client: Client,
     liveness: Liveness,
+    window: Window,
     /// A node that keeps large questions waiting may be prompt with small ones.
     latency: Arc<[Mutex<Latency>; 2]>,
     /// By log and source.
@@ -59,11 +61,16 @@ pub(crate) struct Call<'a> {
 impl Sources {
     pub fn new(client: Client) -> Self {
         let refusals = Arc::new(Cache::new(REFUSALS_KEPT));
-        Self { client, liveness: Liveness::default(), latency: Arc::default(), refusals }
+        let (liveness, window, latency) = Default::default();
+        Self { client, liveness, window, latency, refusals }
     }
 
     pub fn client(&self) -> &Client {
         &self.client
+    }
+
+    pub fn window(&self) -> &Window {
+        &self.window
     }
 
     pub fn latency(&self, is_large: bool) -> MutexGuard<'_, Latency> {
