@@ -48,7 +48,7 @@ Each entry describes its own time, so a later one may replace it. [The manual](.
 **Speed**
 
 - The asker [prefetches by key](decisions/depth.md), [asks witnesses early](decisions/hedging.md), and [keeps large questions apart](decisions/large-beside-small.md). [A gateway needs no trust](decisions/gateway.md).
-- [The asking process](decisions/asking-process.md) polls questions on a pool, hedges once, and keeps an incident's seal.
+- [The asking process](decisions/asking-process.md) polls questions on a pool, hedges once, and keeps a settled window's seal.
 - [An answer is checked once](decisions/check-once.md), and [each verdict does little twice](decisions/less-work-in-each-verdict.md). [A trial costs what it touches](decisions/trials-that-cost-what-they-touch.md).
 
 **Testing**

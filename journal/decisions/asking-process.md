@@ -18,8 +18,8 @@ Each change left the digests as they were.
 | [Requests name the cached pages](#bytes): kB of replies | 1,051 | 626, and about 60 more in requests |
 | [The cache has each page once](#memory): MB kept; peak after 269 questions | 4.4; 1,522 | 2.0; 854 |
 | [Notaries' states without certificates](#bytes): MB a second, and for each cold command, on 2,400 nodes | 3 to 10 (computed) | under 0.01 |
-| [An incident keeps its seal](#sharing): requests; ms of CPU, over the first 66 questions under a seal against the first 266 | 103; 139 | 60; 120 |
-| [One hedge, called off if heavy](#hedges) | See below. | Not shown by itself. |
+| [A settled window keeps its seal](#sharing): requests; ms of CPU, over the first 66 questions under a seal against the first 266 | 103; 139 | 60; 120 |
+| [One hedge, called off if heavy](#hedges): calls for each job on 2,400 nodes, not by itself | 1.27 | 1.07 |
 
 The last but one row is only a bound on the gain, since the tool's logs do not grow.
 
@@ -57,7 +57,8 @@ Had all duplicates been served, they would have come to 305 MB, against 203 MB t
 | One stall of the connection made 216 jobs late together. | No hedge goes out until half of its wave is back. |
 
 A hedge now goes out when a reply is later than nine in ten of its kind, and not after 15 ms and twice the median. The tool has few heavy replies and no stalls, and shows no difference
-beyond its noise: 108 requests either way. Only a real fleet can show the gain.
+beyond its noise: 108 requests either way. On the 2,400 nodes, with all changes of that build,
+two traces had 7 and 8% more calls than jobs, against 27% before. Their duplicates would have come to 27 and 20% of the used bytes, against 150%.
 
 ## Bytes
 
@@ -68,11 +69,11 @@ Small fleets hide that. `status` asked the same of every node. A new request lea
 
 | what a request names, over 400 questions | kB of replies | of requests |
 |---|---|---|
-| **The latest 4,096 cached pages of the log** | 484 | 74 |
-| Only 1,024 for a job that only confirms | 471 | 64 |
+| The latest 4,096 cached pages of the log | 484 | 74 |
+| **Only 1,024 for a job that only confirms** | 471 | 64 |
 | For such a job, only the blocks beside a page that it lacks | 516 | 45 |
 
-Those are within the noise of one another, so the simplest stays.
+Those are within the noise of one another, and the second is used, since writing requests took 3.6% of the asker on 2,400 nodes.
 
 ## Sharing
 
@@ -87,8 +88,11 @@ Those are within the noise of one another, so the simplest stays.
 
 So nothing was built to share work in flight. Most new tasks are confirmations with their own trail's times.
 
-A new seal did empty the cache of findings: after 5, 10, 20 and 40 s, and then each minute. Only the change that follows the window depends on the seal. So a question now runs under its incident's first seal,
-and repeats that one task under a recent one. If it finds more there, the whole question is asked again.
+A new seal did empty the cache of findings: after 5, 10, 20 and 40 s, and then each minute. A question now runs under an old seal, and repeats under a recent one only the search for a change after its window.
+If it finds more there, the whole question is asked again.
+
+**The first version was wrong,** as a review found. It kept any seal that was 5 s past the window. But checks read a message's receipt and acknowledgement, up to 84 s later.
+A warm asker could so have missed a liar for 15 minutes whom a command named. Now only a seal that covers those is kept, so an incident's first minutes gain nothing.
 
 ## The relay
 

@@ -1,9 +1,11 @@
 //! The seals that an asker keeps using for questions about the past.
 //!
 //! Any seal that covers a window gives the same explanation. But each new one has new heads, and the findings
-//! and top pages of a log are tied to a head. Under one seal, questions share those. So all questions about an
-//! incident run under the first seal that served one. Only the search for a change after the window needs a
-//! recent seal.
+//! and top pages of a log are tied to a head. Under one seal, questions share those.
+//!
+//! A later seal can still show a liar's batch or acknowledgement, or a change after the window. So a seal must be
+//! recent: it covers at least half of the time since the window. But one that has all that checks may read of the
+//! window's messages stays in use for longer. Only the search for a later change is then repeated.
 
 use inquest_check::{Answer, Certified, Cluster, Question};
 use inquest_roster::Time;
@@ -69,7 +71,9 @@ impl Pinned {
         let recent =
             pins.iter().find(|it| is_recent(&it.seal)).expect("one was added").seal.clone();
         let is_about_one = question.subject.about().0.is_some();
-        let serves = |seal: &Certified| is_recent(seal) || is_about_one && covers(seal);
+        let settled_ms = cluster.read_past_window_ms().saturating_add(MIN_MARGIN_MS);
+        let serves =
+            |seal: &Certified| is_recent(seal) || is_about_one && margin_ms(seal) >= settled_ms;
         let pin = pins.iter_mut().find(|it| serves(&it.seal)).expect("the recent one does");
         pin.used = now;
         Chosen { seal: pin.seal.clone(), recent: (!is_recent(&pin.seal)).then_some(recent) }
@@ -135,18 +139,17 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn an_incident_keeps_its_first_seal_while_the_recent_one_moves_on() {
-        let seconds = [4, 5, 10, 11, 22, 23, 80, 139, 141];
-        let recent = [4, 5, 5, 11, 11, 23, 80, 80, 141];
-        let first = recent.map(|it| [it.min(5), it]);
-        assert_eq!(chosen(true, seconds).await, first);
+    async fn a_seal_is_kept_for_long_only_once_it_has_all_of_the_windows_messages() {
+        let seconds = [4, 5, 10, 11, 22, 23, 80, 139, 141, 200, 202, 260, 263];
+        let recent = [4, 5, 5, 11, 11, 23, 80, 80, 141, 141, 202, 202, 263];
+        assert_eq!(chosen(true, seconds).await, recent.map(|it| [it.min(141), it]));
         assert_eq!(chosen(false, seconds).await, recent.map(|it| [it, it]));
     }
 
     #[tokio::test]
     async fn a_seal_is_let_go_once_it_is_unused_or_old() {
-        assert_eq!(chosen(true, [5, 66]).await[1], [66, 66]);
-        let busy = chosen(true, (5..1_000).step_by(30)).await;
-        assert_eq!(busy.iter().filter(|it| it[0] == 5).count(), 31);
+        assert_eq!(chosen(true, [100, 161]).await[1], [161, 161]);
+        let busy = chosen(true, (100..1_100).step_by(30)).await;
+        assert_eq!(busy.iter().filter(|it| it[0] == 100).count(), 31);
     }
 }

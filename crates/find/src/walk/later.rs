@@ -1,4 +1,4 @@
-//! The one part of an answer that depends on its seal: the asked node's first change after the window.
+//! The one part of an answer that depends on its seal even long after the window: the asked node's next change.
 //!
 //! A walk under an old seal shares the findings of earlier questions. To learn whether a newer seal would add
 //! to its answer, it is enough to repeat under that one the few tasks that have looked for such a change.

@@ -243,29 +243,34 @@ fn a_bystander_that_hides_its_log_leaves_a_job_complete_by_every_way() {
 }
 
 #[test]
-fn an_incident_stays_under_its_first_seal_unless_a_change_has_followed_the_window() {
+fn a_settled_window_keeps_its_seal_unless_a_change_has_followed_it() {
     let (cluster, at) = routed();
     let gateway = Gateway::start(&cluster, &[]);
-    let why_not = |prefix: &str| -> Answer {
+    let why_not = |(prefix, at): (&str, Time)| -> Answer {
         let path = format!("/api/why-not?node=r-3&tuple=route({prefix})&at={at}");
         serde_json::from_value(gateway.get(&path).json()).unwrap()
     };
+    let (young, [stays, comes]) = (Time::parse(&at).unwrap(), ["10.2.0.0/16", "10.3.0.0/16"]);
+    let settled = young.minus_ms(100_000);
+    // The questions keep their seals in use meanwhile.
     let await_horizon = |time: Time| {
         let path = format!("/api/get?node=r-3&tuple={ROUTE}&at={time}");
-        eventually(|| gateway.get(&path).json()["digest"].as_str().map(drop).ok_or(path.clone()));
+        eventually(|| {
+            why_not((stays, settled));
+            gateway.get(&path).json()["digest"].as_str().map(drop).ok_or(path.clone())
+        });
     };
-    let (asked, [stays, comes]) = (Time::parse(&at).unwrap(), ["10.2.0.0/16", "10.3.0.0/16"]);
-    await_horizon(asked.plus_ms(5_000));
-    let first = [stays, comes].map(why_not);
+    await_horizon(young.plus_ms(5_000));
+    let questions = [(stays, settled), (comes, settled), (stays, young)];
+    let first = questions.map(why_not);
     assert!(first.iter().all(|it| it.complete && it.nearest.is_empty()));
 
     cluster.write("put", "r-0", &format!("originate({comes})"));
     let route = format!("route({comes}, r-2, 3, [r-3, r-2, r-1, r-0])");
-    cluster.await_tuples("r-3", &format!("route({comes})"), &[&route]);
-    let horizon = Time::parse(&first[0].seal.horizon).unwrap();
-    await_horizon(horizon.plus_ms(horizon.ms_since(asked) + 3_000));
-    let second = [stays, comes].map(why_not);
+    let came = cluster.await_tuples("r-3", &format!("route({comes})"), &[&route]);
+    await_horizon(Time::parse(&came).unwrap().plus_ms(63_000));
+    let second = questions.map(why_not);
     assert_eq!((&second[0].seal, &second[0].nearest), (&first[0].seal, &Vec::new()));
-    assert!(second[1].seal.height > first[1].seal.height);
     assert_eq!((&second[1].digest, &second[1].nearest[0].tuple), (&first[1].digest, &route));
+    assert!([1, 2].iter().all(|&at| second[at].seal.height > first[at].seal.height));
 }

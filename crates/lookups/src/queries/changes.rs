@@ -52,7 +52,8 @@ pub struct Changes {
 
 impl super::Finding {
     /// If its task has looked for a change after the window, how many it has found outside the window.
-    /// A later seal changes no other finding in a way that shows in an answer.
+    /// Past [`read_past_window_ms`](inquest_sealed::Cluster::read_past_window_ms), a later seal changes no other
+    /// finding in a way that shows in an answer.
     pub fn outside_window(&self) -> Option<usize> {
         match self {
             Self::Later(change) => Some(change.iter().count()),

@@ -19,6 +19,13 @@ use crate::{Scope, View};
 /// For how long after a moment an acknowledgement from before it is looked for. By then a sender
 /// has given up a session that makes no progress.
 const ACK_TRANSIT_MS: u64 = 12_000;
+
+impl crate::Cluster {
+    /// How far past a window the checks of its messages may read: to their receipt, and then to its acknowledgement.
+    pub fn read_past_window_ms(&self) -> u64 {
+        self.longest_transit_under(self.roster().version).saturating_add(ACK_TRANSIT_MS)
+    }
+}
 /// The most acknowledgements from one peer that are read in one block.
 const MAX_ACKS: usize = 100_000;
 /// An acknowledgement mostly comes within one part in so many of a block, or within a few records.
