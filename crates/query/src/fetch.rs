@@ -49,8 +49,8 @@ const CROWD_WAIT: [Duration; 2] = [Duration::from_millis(300), Duration::from_se
 const HEAD_START_GROWTH: u32 = 2;
 /// A correct node that has nothing of use sends no more than this.
 const SMALL_REPLY_BYTES: usize = 64 << 10;
-/// A question's first so many races do not wait for the [`Window`], so that a brief one waits for no other.
-const FREE_RACES: usize = 24;
+/// A question's first so many races go first in the [`Window`], so that a brief one waits for no other.
+const FIRST_RACES: usize = 16;
 
 /// Fetches for one question. Cheap to clone.
 #[derive(Clone)]
@@ -167,11 +167,12 @@ impl Fetcher {
     /// Large questions give way at the nodes, so their jobs would fill the window for long.
     async fn race(&self, job: Job) -> (Job, bool) {
         let race = Box::pin(async { Race::new(self, &job).run(job).await });
-        if self.lane.is_large() || self.races.fetch_add(1, Relaxed) < FREE_RACES {
-            race.await
-        } else {
-            self.sources.window().run(self.lane.began(), race).await
+        if self.lane.is_large() {
+            return race.await;
         }
+        let began = self.lane.began().filter(|_| self.races.fetch_add(1, Relaxed) >= FIRST_RACES);
+        let usual = self.sources.latency(false).late_after(false);
+        self.sources.window().run(began, usual, race).await
     }
 
     /// Pages that may not be needed are asked of one prompt source, and not waited for once they are late.

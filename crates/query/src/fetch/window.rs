@@ -13,8 +13,10 @@ use tokio::sync::oneshot;
 
 /// Enough for 50,000 requests a second if each takes 10 ms, and for 6,000 between distant sites.
 const JOBS: usize = 512;
-/// A job that takes longer waits for a node and not for the network, so it gives its turn back.
+/// A job that takes this long, and so many times as long as most, waits for a node and not for the network.
+/// So it gives its turn back.
 const LONGEST_TURN: Duration = Duration::from_secs(1);
+const TIMES_USUAL: u32 = 4;
 
 /// Clones count together.
 #[derive(Clone, Default)]
@@ -32,11 +34,19 @@ struct State {
 struct Turn(Option<Window>);
 
 impl Window {
-    /// Runs `job` in its turn, for a question that `began` then.
-    pub async fn run<T>(&self, began: Option<Instant>, job: impl Future<Output = T>) -> T {
+    /// Runs `job` in its turn, for a question that `began` then, or before all others. Most jobs take the
+    /// `usual` time at most.
+    pub async fn run<T>(
+        &self,
+        began: Option<Instant>,
+        usual: Duration,
+        job: impl Future<Output = T>,
+    ) -> T {
         let turn = self.enter(began).await;
         let mut job = std::pin::pin!(job);
-        if let Ok(done) = tokio::time::timeout(LONGEST_TURN, &mut job).await {
+        if let Ok(done) =
+            tokio::time::timeout(LONGEST_TURN.max(TIMES_USUAL * usual), &mut job).await
+        {
             return done;
         }
         drop(turn);
@@ -94,10 +104,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn jobs_that_nodes_stall_hold_up_others_only_briefly() {
         let (window, began) = (Window::default(), tokio::time::Instant::now());
-        let stalled = join_all((0..JOBS).map(|_| window.run(None, sleep(60 * LONGEST_TURN))));
+        let stalled =
+            join_all((0..JOBS).map(|_| window.run(None, Duration::ZERO, sleep(60 * LONGEST_TURN))));
         let other = async {
             sleep(LONGEST_TURN / 2).await;
-            window.run(None, async { began.elapsed() }).await
+            window.run(None, Duration::ZERO, async { began.elapsed() }).await
         };
         assert_eq!(tokio::join!(stalled, other).1, LONGEST_TURN);
     }
