@@ -45,6 +45,8 @@ const BUSY_HOLDERS: usize = 2;
 const LOOK_AGAIN: Duration = Duration::from_millis(20);
 /// For how long a crowd puts off asking a second source, for a small and for a large question.
 const CROWD_WAIT: [Duration; 2] = [Duration::from_millis(300), Duration::from_secs(20)];
+/// The same while jobs wait for the [`Window`], which shows that the asker has more to do than it can.
+const FULL_WAIT: Duration = Duration::from_secs(3);
 /// Each source that is still at work makes the next head start this many times longer.
 const HEAD_START_GROWTH: u32 = 2;
 /// A correct node that has nothing of use sends no more than this.
@@ -333,13 +335,16 @@ impl<'a> Race<'a> {
             let working = self.calls.iter().filter(|(call, _)| call.is_late_and_up()).count();
             let is_crowded = working > 0 && sources.latency(self.is_large).is_crowded();
             let is_early = !wave.is_mostly_back();
-            if !is_crowded && !is_early && self.hedge(job) {
+            let is_full =
+                !self.is_large && sources.window().is_full() && now < self.began + FULL_WAIT;
+            if !is_crowded && !is_early && !is_full && self.hedge(job) {
                 continue;
             }
             let is_patient = (is_crowded || working >= BUSY_HOLDERS) && now < self.deadline;
             let is_waiting = self.calls.iter().any(|(call, _)| call.is_awaited(is_patient));
             let has_head_start = self.calls.last().is_some_and(|it| it.0.started < self.next_start);
             let is_put_off = now < self.next_start
+                || is_full
                 || (is_crowded || is_early && has_head_start && !self.is_large)
                     && now < self.crowd_until;
             if !(is_waiting && is_put_off)

@@ -53,6 +53,10 @@ impl Window {
         job.await
     }
 
+    pub fn is_full(&self) -> bool {
+        !self.0.lock().waiting.is_empty()
+    }
+
     fn enter(&self, began: Option<Instant>) -> oneshot::Receiver<Turn> {
         let ((sender, turn), state) = (oneshot::channel(), &mut *self.0.lock());
         if state.out < JOBS {
@@ -91,7 +95,7 @@ mod tests {
         let mut out = Vec::from_iter((0..JOBS).map(|_| enter(9)));
         let [mut young, mut old] = [3, 2].map(enter);
         (0..100_000).for_each(|_| drop(enter(1)));
-        assert!(old.try_recv().is_err());
+        assert!(old.try_recv().is_err() && window.is_full());
         out.pop();
         let turn = old.try_recv();
         assert!(turn.is_ok() && young.try_recv().is_err());
