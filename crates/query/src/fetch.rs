@@ -51,8 +51,9 @@ const FULL_WAIT: Duration = Duration::from_secs(3);
 const HEAD_START_GROWTH: u32 = 2;
 /// A correct node that has nothing of use sends no more than this.
 const SMALL_REPLY_BYTES: usize = 64 << 10;
-/// A question's first so many races go first in the [`Window`], so that a brief one waits for no other.
-const FIRST_RACES: usize = 16;
+/// A question's first so many races go first in the [`Window`] while it has got little, so that a brief one waits
+/// for no other. More would fetch for young questions what older ones are about to cache.
+const FIRST_RACES: usize = 8;
 
 /// Fetches for one question. Cheap to clone.
 #[derive(Clone)]
@@ -172,8 +173,10 @@ impl Fetcher {
         if self.lane.is_large() {
             return race.await;
         }
-        let began = self.lane.began().filter(|_| self.races.fetch_add(1, Relaxed) >= FIRST_RACES);
-        let usual = self.sources.latency(false).late_after(false);
+        let is_brief = self.races.fetch_add(1, Relaxed) < FIRST_RACES
+            && *self.received.borrow() <= SMALL_REPLY_BYTES as u64;
+        let began = self.lane.began().filter(|_| !is_brief);
+        let usual = self.sources.latency(false).late_after(true);
         self.sources.window().run(began, usual, race).await
     }
 
