@@ -29,6 +29,6 @@ An outside judge with its own model of the standard rules asked 11,572 questions
 | answers | objection | verdict |
 |---|---|---|
 | 2 | A wait of over 3 s between nodes that never failed | The answer is right. The story had dropped that link, and the judge is older than `held` waits. |
-| 14 | `why-not` about a route through a retired next hop was `unknown`, with its exclusion as an untested cause. Two were read. | It is now `filtered`. No cure had been found, since nobody had the prefix. That judge has not run again. |
+| 14 | `why-not` about a route through a retired next hop was `unknown`, with its exclusion as an untested cause. Two were read. | It is now `filtered`. No cure had been found, since nobody had the prefix. Their three stories then gave 803 answers, none wrong. |
 
 All 57 scripted cases on answers and feeds held again shortly before that build, many of them on FRR, BIRD and Dask.
