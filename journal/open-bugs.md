@@ -97,3 +97,11 @@
 - The nodes spend 450 ms on a question on 2,400 nodes, against a goal of 20. [The bundles that it opens](decisions/the-cost-of-a-lookup.md) take more than the goal by themselves, so it needs fewer lookups.
 - No liar of the lab files a stray record. Only `strays.rs` tests that lie.
 - Proofs without a hunt are mostly 5 to 20% larger, and a whole batch takes about four times the bytes.
+
+## The archive
+
+- It takes 16.1 bytes an event on 2,400 nodes, against a goal of 14. See [the two forms](decisions/an-archive-of-whole-blocks.md). It has not run on more than six nodes, in the simulator, or against Amazon's S3.
+- A gap from the archive does not say so, and `status` has no line for it. One such gap [outlasted its repair](runs/trying-the-backlog-and-the-archive.md#the-archive) by 33 s, and did not recur.
+- Notaries do not wait for a store that is down, so an undeclared restore then goes unnoticed.
+- A liar that uploads over 32,768 objects under one file can hide the true copy from a keeper on a new disk.
+- `recover`, `accept-loss` and the restoring of a late branch do not read the archive. The fleet's notes do not go there.
