@@ -94,6 +94,23 @@ If it finds more there, the whole question is asked again.
 **The first version was wrong,** as a review found. It kept any seal that was 5 s past the window. But checks read a message's receipt and acknowledgement, up to 84 s later.
 A warm asker could so have missed a liar for 15 minutes whom a command named. Now only a seal that covers those is kept, so an incident's first minutes gain nothing.
 
+## Overload
+
+At 50 questions a second on 2,400 nodes, the median was 28 s while the client was 38% idle. The gateway's network was probably the limit, and every question queued there in each round trip.
+Now at most 512 jobs are at the nodes, the oldest question's first, and no second source is asked for 3 s while others wait for a turn.
+
+The tool had 84 questions come within 11 s, over a link of 2.5 MB a second. That is a twentieth of the real one, so the window was scaled down too. Each row is one run.
+
+| window | p50; slowest, s | kB a question | partial |
+|---|---|---|---|
+| None | 62; 70 | 2,274 | 70 |
+| 48 jobs, and each question's first 16 go first | 60; 64 | 2,102 | 47 |
+| 24 jobs, and no second source while it is full | 56; 58 | 1,982 | 20 |
+| **The same, but only 8 go first, while the question has got under 64 kB** | 21; 25 | 1,008 | 12 |
+
+The guess that a bound alone would do was wrong. Young questions that go first fetch what older ones are about to cache. In the last row the link is the limit.
+But most brief questions still waited for over 10 s there, and with 512 jobs, tried before the last three changes, so narrow a link collapsed all the same. The window does not adapt to the link, and was not measured on the real fleet.
+
 ## The relay
 
 A call with a reply of 8 kB costs the gateway 45 µs on eight threads, 40 on two and 35 on one, and a further byte 1.6 ns. That is 3 to 15 ms a question.
