@@ -1,7 +1,7 @@
 //! The judge must reject a right answer once it is spoiled.
 
 use inquest_check::Answer;
-use inquest_check::answer::{Kind, Vertex};
+use inquest_check::answer::{Kind, Outcome, Vertex};
 
 use super::judge;
 use crate::case::Case;
@@ -164,6 +164,14 @@ fn a_choice_that_was_not_made_in_time_must_have_been_allowed_until_its_deadline(
         let note = format!("its time ran out at {}", played.past.changes[4].time);
         answer.vertices.iter_mut().find(|it| it.id == answer.root_causes[0]).unwrap().note =
             Some(note);
+    });
+    assert_eq!(found, Some("has an outcome that does not fit its first cause"));
+}
+
+#[test]
+fn an_input_is_not_originated_only_where_a_limit_says_what_was_not_searched() {
+    let found = mistake(&["put r-0 flag2(a)", "why-not r-0 fact4(a)"], |_, answer, _| {
+        answer.outcome = Some(Outcome::NotOriginated);
     });
     assert_eq!(found, Some("has an outcome that does not fit its first cause"));
 }
