@@ -22,3 +22,10 @@ No seed was dropped, no workload shrank, and no test of these parts became ignor
 ## Recorded figures
 
 `costs-quiet.json` rose by 1.2% at most, and its requests fell by 9 to 15%. It and `costs-hunts.json` were recorded by a script, not by their test. `costs-busy.json` was not recorded anew.
+
+## Two judges that accept more
+
+Both changes are in `verbs/absence.rs`, and were read against the manual. Neither is an excuse.
+
+- **`not_chosen` for a choice that was allowed until its deadline.** [The manual](../../docs/causes.md) names that cause. The judge asks that the rules allow it just before the named tick and not after, and rejects an answer with another time.
+- **`not_originated` with a `LIMIT` line.** It is held to the same checks as `never_originated`, and is rejected without a limit. But the judge takes any limit, in a fleet of any size. It should ask for the one about unsearched nodes.
