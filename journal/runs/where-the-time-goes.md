@@ -89,3 +89,7 @@ Half of the replies came within 19 ms, 90% within 45 and 99% within 124. A quest
 - **One machine lost over half of its time to the host,** and two of its nodes were cut off. Routes converged all the same. The benchmark judged 47 of 50, 189 of 250 and 308 of 400 answers wrong.
   Of the 328 that it kept, 325 list one of those two as cut off, and 3 have a gap there. That reason came first and could hide others, so the judge now gives it last.
 - **A short scheduler slice** for the serving and network threads gained nothing here: replies took 29, 72 and 116 ms.
+
+## At the end: `39abf891`, 220 machines
+
+**The question:** what is the wait when no machine is starved, and what rate holds? Twice, 160 machines left some nodes without the CPU to be sealed. So this run has 220, and a new seed.
