@@ -26,7 +26,7 @@
 | `sim` 20000002028, 20000000222, 12000002272, 12000001894, 20000000248, 31000001695; `history` 5120013; sequences 413, 2442, 47427 | They pass now, and were never traced. |
 | `lab bench incident --nodes 1000 --rate 30 --window-s 20 --qps 3 --seconds 30`, 661207, on 0.5.0 | 17 of 90 answers were judged wrong in one run of three, and not kept. The benchmark dated a planted write by its last try, so a window could begin after it. That is mended, and is the likely cause. |
 | `lab bench incident` on 300 nodes, 831461, at `a59c6cc9` | On a saturated host, four `why`s found no change where the benchmark expected a route. The route may never have come. Untraced. |
-| `rr` 57031000067 | **An unmarked bystander.** A link is reset and comes back while a value counts down round a loop. `why --from` calls its return a tested cause, beside the true one. |
+| `rr` 57031000067, 57013000346 | Trials have no change for a link's return within a burst. So `why` names that return, or a value given in its tick, as untested, and does not find out whether it mattered. |
 | `rr` 57031000268 | `why` of a choice omits the change of rules that ended the result of the choice before. |
 | `rr` 57000000511; `rr16` 57020000072 | `why-not` omits a link whose lower cost would be a cure, beside two true causes. It says `never_originated`, with a `LIMIT` line, where a choice would do. |
 | `observed::sweep` 57510211, 57500284 | `why-late` dates a hold from the end that lasted, and not from an earlier one that was lifted. `why` has an untested bystander, a frozen copy. |

@@ -20,7 +20,7 @@ Of a `why-not` about an address, or beside resets or new rules, only the cures a
 | 57500284 | A bystander that is marked | Open |
 
 Earlier builds of that day had 76,448 more questions, with six finds. Five were unmarked wrong causes, and are mended. 57000000511 omits a second link whose cost would be a cure, and is open.
-5,003 more on a later build had another unmarked wrong cause, 57031000067, and an omission, 57031000268. `3ad67b1d` has both too. So the true rate is a few in 100,000.
+5,003 more on a later build had another unmarked wrong cause, 57031000067, and an omission, 57031000268. `3ad67b1d` has both too. The first, a link's return that only undid its reset, is marked since. 13,520 others on later builds had no find. So the true rate is a few in 100,000.
 
 ## On real processes
 

@@ -60,6 +60,9 @@ impl<'w> Graph<'w> {
                     trials_left -= 1;
                     self.try_link(link) == Some(true)
                 }
+                false if has_trials && link.is_direct => {
+                    link.is_chain && self.only_mends_a_reset(link.cause) != Some(true)
+                }
                 false => link.is_chain,
             };
             match link.is_direct {
@@ -175,10 +178,23 @@ impl<'w> Graph<'w> {
         let sent = &send.record.entry.event().filter(|it| it.tuple.is_outgoing())?.tuple;
         let is_by_session =
             matches!(self.entry_at(self.vertices[at].trigger?)?, Entry::Open { .. });
-        let first = self.trails.from.get(self.trails.burst_ends.first()?.get(1)?)?.last()?;
-        let is_own_reset = self.vertices[*first].id.node() == sent.peer()
-            && matches!(*self.entry_at(*first)?, Entry::Reset { peer, .. } if peer == sender);
+        let is_own_reset = self.link_reset_first()? == (sent.peer(), sender);
         Some(is_own_reset && send.before.is_some() && !is_by_session)
+    }
+
+    /// Whether a vertex opens a session on the link whose reset began the burst, and the key has ended with another
+    /// value. That link is then as it was before, and no trial has shown that its return made the difference.
+    fn only_mends_a_reset(&self, at: usize) -> Option<bool> {
+        self.trails.bursts?.latest.first().filter(|it| it.before != it.after)?;
+        let Entry::Open { peer } = *self.entry_at(at)? else { return None };
+        Some(self.link_reset_first()? == (peer, self.vertices[at].id.node()))
+    }
+
+    /// The receiver and the sender, if a reset set off the first change of the last burst.
+    fn link_reset_first(&self) -> Option<(NodeId, NodeId)> {
+        let &cause = self.trails.from.get(self.trails.burst_ends.first()?.get(1)?)?.last()?;
+        let Entry::Reset { peer, .. } = *self.entry_at(cause)? else { return None };
+        Some((self.vertices[cause].id.node(), peer))
     }
 
     /// A send that is repeated after a reset is news to its receiver.
