@@ -13,7 +13,9 @@
 | sequences 57103193, 57103010, 57104291, 57104894 | A second `recover` doubts a sound node's downtime. Two writes need `--trust-tail` although a witness has kept its disk. `COPIES` lists a retired log that is whole. [None is a silent loss.](runs/data-safety-on-format-5.md#5000-fresh-sequences) |
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
 | `sim` 47000001161, and the `effects` of 5600411 | A liar's send was verified, and later faulty with no new fault. The cause is [mended](decisions/cut-offs.md) and has a staged test. Format 5 changes the first run, and the second was never reproduced. |
-| Not measured | The median saved answer and a cold command on 2,400 nodes, since seals are abridged. The history check `only_the_silent_are_cut_off` has met only doctored records. |
+| Not measured | The history check `only_the_silent_are_cut_off` has met only doctored records. |
+| `lab up --nodes 96 --rate 2000 --liars 5`, 5803302, at `6918a969` over three sites | [Sealing stopped while a site was cut off](runs/faults-on-real-machines.md). Afterwards two `why`s and three `effects` ran out of time. Their gaps said "too large to follow", although that `effects` was complete when it was asked again. |
+| `lab up --nodes 2400 --rate 20000 --liars 5`, 5803201, at `3ad67b1d` on 160 machines | Two nodes of a machine that had half of its CPU were [cut off](runs/where-the-time-goes.md), so three quarters of the answers were judged wrong. Replays now rest on such a node, which has not been tried there. |
 | `sim` 47000000762 | `effects` of a link's new cost omits a send that cites it, and shows a renewal that does. The old cost, given in the same tick, would have led to that send too, so the judge is probably too strict. |
 | `sim` 47000001085 | It took over 120 s on a busy host. Not rerun. |
 | `sim` 20000002579 | It takes 300 s of CPU. |

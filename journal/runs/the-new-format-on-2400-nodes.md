@@ -12,7 +12,7 @@ The smallest cluster for that is 36 machines of 8 cores at a low rate, one for t
 
 ## The runs
 
-Machines were virtual, with 8 cores and round trips of 2 ms or more. The two clusters took 82 and 243 core-hours. [Figures](../../docs/figures.md#incidents-on-2400-nodes) has the second.
+Machines were virtual, with 8 cores and round trips of 2 ms or more. The two clusters took 82 and 243 core-hours. [The figures](#the-figures-of-the-full-rate) are of the second.
 
 ### A low rate: `3dc6810a`, 36 machines, no link-time optimization
 
@@ -52,3 +52,26 @@ What to try next, in order:
 1. Keep freed memory in the asker, so that a question touches no new page. Huge pages may make this worse on such machines. Use a client machine that is not overcommitted.
 2. Find out how much of a reply's 69 ms is the node, and how much the asker's own delay. Slow replies set off requests to all three witnesses, which multiplies bytes and the nodes' CPU.
 3. A withdrawal's round trips, and the 50 to 80 KB that a busy log still costs.
+
+## The figures of the full rate
+
+`inquest lab bench incident --qps 2`, with 20,000 events a node a second and four dead nodes. The fleet had 160 virtual machines of 8 cores, and the gateway and its client one each.
+Each column is one run. The run of 0.5.0 had another seed and 140 machines.
+In the run that measured it, the host took 40 to 55% of the client machine's time, so the waits and the client's CPU may be much too high.
+
+| | 0.5.0 | `fa323597` | the same, later | later, with no gateway | goal |
+|---|---|---|---|---|---|
+| questions | 60 | 60 | 30 | 30 | |
+| p50, s | 2.0 | 9.0 | 2.0 | 2.2 | 0.05 |
+| p99, s | 35 | 35 | 31 | 28 | 0.25 |
+| CPU of the gateway, s | 2.6 | 0.19 | 0.22 | | 0.06 with the client |
+| CPU of the client, s | 2.5 | 1.8 | 1.6 | 1.8 | |
+| CPU of all nodes, s | 6.8 | 1.9 | 2.4 | 2.2 | 0.02 |
+| MB fetched: median, most | 5.9, 122 | 6.5, 25 | 1.3, 31 | 1.2, 31 | |
+| partial, % | 43 | 22 | 10 | 10 | |
+| of those, not about a death, % | | 8.3 | 0 | 0 | 5 |
+| with a `LIMIT` line, % | 28 | 1.7 | 0 | 0 | 1 |
+| judged wrong | 16 | 20 | 10 | 10 | 0 |
+
+The waits are of all answers. The benchmark's own p99 counts a wrong one as infinite. Those of 0.5.0 were the benchmark's mistake.
+Those of `fa323597` list a running node as cut off, or have a gap there, because that node's log was not being sealed.

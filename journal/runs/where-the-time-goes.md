@@ -93,3 +93,46 @@ Half of the replies came within 19 ms, 90% within 45 and 99% within 124. A quest
 ## At the end: `39abf891`, 220 machines
 
 **The question:** what is the wait when no machine is starved, and what rate holds? Twice, 160 machines left some nodes without the CPU to be sealed. So this run has 220, and a new seed.
+
+Seed 5803501. It took 309 core-hours. Both the build and the machines differ from the run before, so their gains cannot be told apart. [Figures](../../docs/figures.md#incidents-on-2400-nodes) has every rate.
+No answer of 1,700 was judged wrong. The table is for 300 questions at 10 a second, asked as soon as their windows were sealed.
+
+| ms | typical | 90% | slowest 1% |
+|---|---|---|---|
+| **wait** | **173** | **582** | **1,406** |
+| limit | 31 | 48 | 48 |
+| times the limit | 5.6 | 12 | 29 |
+| computing: the verdict | 26 | 78 | 161 |
+| computing: checking pages | 50 | 126 | 257 |
+| waiting for one of the asker's threads | 3 | 14 | 43 |
+| waiting for the first nine tenths of a wave's logs | 72 | 169 | 222 |
+| waiting for its last tenth | 20 | 190 | 677 |
+| waiting for the seal, notes and evidence | 0 | 2 | 41 |
+| logs, MB, round trips | 184, 1.1, 6 | 246, 2.8, 8 | 177, 7.4, 12 |
+
+Half of the replies came within 23 ms, 90% within 57 and 99% within 167. That is from a later run with debug logs, which slow the asker.
+
+| % of the cores | product and tunnel | kernel | waiting for a disk | taken by the host | idle | sent, MB/s |
+|---|---|---|---|---|---|---|
+| client | 16 | 7 | 0 | 0 | 76 | 1 (16 received) |
+| gateway | 3 | 7 | 0 | 0 | 90 | 14 (17 received) |
+| median machine of the fleet | 39 | 15 | 1 | 1 | 43 | 18 |
+
+**Why the last were last: one log had far more to send.** Half of their wait is for the last tenth of a wave. In the run with debug logs, the eight slowest replies were all from the log of one liar, which tells random lies.
+Each had 1.0 to 1.7 MB and took 350 to 460 ms, from the liar or from a correct witness. Why that log needs so much was not traced. Round trips no longer set the tail.
+
+## What stands in the way
+
+| of | what | the measurement |
+|---|---|---|
+| The tail | Single replies of over a megabyte, which one node computes and one thread checks | 677 of 1,406 ms are the last tenth of a wave, and 257 are checking. |
+| The median | A question reads about 180 logs, since it asks every peer of each node on the trail. Few of those lookups repeat between questions, because they carry each trail's own times. | 72 ms of waiting and 50 of checking, against a goal of 50 in all. On 1,000 nodes, 3% of the tasks repeated. |
+| 50 a second | The client's CPU. At 154 ms a question, that rate needs 7.7 of its 8 cores before the tunnel's share. | The typical question waited 563 ms for a thread, and 1,447 for logs, which includes its turn to ask. It no longer collapses: the p99 fell from 44 s to 4.3. |
+| The nodes' 20 ms | The same number of lookups, each of which opens whole bundles | 199 to 321 ms a question |
+
+Not run at this size: `--hot`, `--silence-quarter`, `--beside-wide`, `wide`, `deep` and questions about day 29.
+
+## On one machine
+
+`lab bench incident` on 1,000 nodes at 30 events a second and 3 questions a second, seed 5803101, had a p50 of 118 ms and a p99 of 505 ms at `fa323597`, with none of 60 wrong.
+So one machine hid the tail that 2,400 busy nodes showed with nearly the same build. Writing 2,400 nodes under the virtual clock was given up after 22 minutes and 55 GB.
