@@ -153,10 +153,9 @@ fn a_long_chain_is_checked_whole_with_work_in_step_with_it() {
     assert!(long < 6 * short, "{short} and {long}");
 }
 
-/// Four times the chain takes 5.6 times the work. Each receive still searches the index of all sends.
+/// Each receive still searches the index of all sends, so a much longer chain may grow faster.
 #[test]
-#[should_panic(expected = "the work grows faster")]
-fn known_issue_the_work_for_a_counting_chain_grows_in_step_with_it() {
+fn the_work_for_a_counting_chain_grows_in_step_with_it() {
     let [short, long] = [50, 200].map(|hops| {
         let rules = format!(
             "input start(peer: node). input peer(peer: node). message ping(peer: node, n: int).
