@@ -55,6 +55,12 @@ fn true_evidence_reaches_every_notary_and_stays() {
 fn every_sample_alert_has_its_metric_and_outages_move_them() {
     let mut site = Site::running(4);
     let metric = |site: &Site, name| site.metric("r-0", name);
+    let archive = site.path("archive");
+    site.run(&["roster", "archive", &format!("file://{}", archive.display())]);
+    eventually("no archive yet", || metric(&site, "inquest_archive_up") == Some(0.0));
+    std::fs::create_dir(&archive).unwrap();
+    eventually("an archive", || metric(&site, "inquest_archive_up") == Some(1.0));
+
     let alerts = include_str!("../../../../deploy/alerts.yml");
     let words = alerts.split(|c: char| !c.is_alphanumeric() && c != '_');
     let of_nodes =
