@@ -45,6 +45,18 @@ The saved answers of 277, 223 and 27 trips took 9, 7 and 6 tries offline, where 
 A lead in a large fleet has no trail, so the screen does not say who told the liar. A liar on the way to it is no longer named, unless its record does not follow from what it cites.
 An answer beside a liar runs one more set of trials. If all trails of a dead value are broken, its withdrawal is a lead, where a comparison could sometimes verify it.
 
+## A promise that it narrows
+
+0.5.0 checked each lead's trail in full. Above 16 nodes, two kinds of liar now go unnamed:
+
+| where the liar is | against P15 | mend |
+|---|---|---|
+| On a traced trail (step 3), with records that follow from what they cite | Its log is read, so this narrows the promise. | [This patch](replay-traced-steps.patch) replays each derived step, all in one wave after the trace. |
+| On the way to a lead from the notes (steps 1 and 2) | That way is not read, so the wording holds, but 0.5.0 named it. | None is written. The way would have to be traced first. |
+
+The patch is not applied. With it, the 30 tests in `leads` and `hunts` pass. No test shows that it names such a liar, and its cost is not measured.
+Expect a wave for the replays, one for their peers, and those peers' logs. It does not show the false step, or search behind it.
+
 ## Three wrong answers
 
 | answer | cause | mended by |
