@@ -14,4 +14,4 @@ Solving in the planner, for everybody, was considered. It would have changed the
 
 **Test.** `a_step_that_counts_on_lists_only_the_message_before_it`. Two older tests need a question that grows with its square, and had used this rule. They now use one that cannot be solved.
 
-**What is left.** Four times the chain still takes 5.6 times the work, so `known_issue_the_work_for_a_counting_chain_grows_in_step_with_it` stays. The profile has the search of the index on top: probably each receive looks for its effects among all sends.
+**What is left.** Four times the chain still took 5.6 times the work. At `2fc6faa8` it takes under 5, which was not traced, and its test is an ordinary one. The profile has the search of the index on top: probably each receive looks for its effects among all sends.
