@@ -11,47 +11,53 @@ Each entry describes its own time, so a later one may replace it. [The manual](.
 
 ## Decisions that still hold
 
+These are the main ones. The other entries in `decisions/` refine them, or were replaced.
+
 **Logs**
 
-- [Derivations are stored](decisions/stored-derivations.md), so a question follows pointers and never replays history. Witnesses keep [old blocks as inputs alone](decisions/the-cold-form.md).
-- Old history goes to [an archive of whole blocks](decisions/an-archive-of-whole-blocks.md), which each keeper reads back before it deletes its own.
-- A log is a [tree of hashed pages](decisions/history-tree.md), [encoded by column](decisions/log-encoding.md), with an [index that proves a key's version](decisions/log-index.md) and [directories that let a search skip blocks](decisions/directories.md).
-- A block's [records are filed by key](decisions/filed-blocks.md). [The cost of a lookup](decisions/the-cost-of-a-lookup.md) is mostly the bundles that it opens.
-- Nodes [sign one batch for each peer and tick](decisions/links.md), after [one sync](decisions/one-sync-a-write.md). A link [outlasts a pause or a restart](decisions/links-through-absences.md), and the log [says when its node was away](decisions/a-log-says-when-its-node-was-away.md).
+- A log [stores derivations](decisions/stored-derivations.md) and not only inputs, so a question follows pointers and never replays history. To save disk, witnesses keep [only the inputs of old blocks](decisions/the-cold-form.md).
+- Old history goes to [an archive of whole blocks](decisions/an-archive-of-whole-blocks.md). A node reads an upload back before it deletes its own copy.
+- A log is a [tree of hashed pages](decisions/history-tree.md), so any part can be proven alone. Its records are [encoded by column](decisions/log-encoding.md) and [filed by key](decisions/filed-blocks.md).
+  An [index](decisions/log-index.md) proves a key's value at any time, and [directories](decisions/directories.md) let a search skip blocks. [A lookup's cost](decisions/the-cost-of-a-lookup.md) is mostly the data that it unpacks.
+- A node [signs one batch for each peer and tick](decisions/links.md), and not each message, after [one sync](decisions/one-sync-a-write.md).
+- A link [outlasts a pause or a restart](decisions/links-through-absences.md), since resets bring more load. The log [says when its node was away](decisions/a-log-says-when-its-node-was-away.md).
 - A writer that outruns its witnesses is [slowed, and never stopped](decisions/slowing-a-fast-writer.md).
 
 **Copies and recovery**
 
-- Three witnesses [pull copies](decisions/copies-are-pulled-newest-first.md) and [replay each block](decisions/witness-replay.md). [A drawn node](decisions/drawn-replays.md) replays too. Spares have [a budget](decisions/spare-budget.md).
-- A write is [confirmed at its seal](decisions/confirming-at-the-seal.md). A node [never gives up data on a timer](decisions/never-give-up-on-a-timer.md).
-- [A disk says that it was restored](decisions/marked-disks.md), [only an operator recovers](decisions/only-an-operator-recovers.md), and [no date chooses a value](decisions/no-date-chooses-a-value.md).
+- Three witnesses [pull copies, newest block first](decisions/copies-are-pulled-newest-first.md), and [replay each block](decisions/witness-replay.md). All three may lie, so [a node drawn at random](decisions/drawn-replays.md) replays too.
+- Spare witnesses have [a budget](decisions/spare-budget.md), so that overload does not multiply the copies.
+- A write is [confirmed only at its seal](decisions/confirming-at-the-seal.md), and a node [never gives up data on a timer](decisions/never-give-up-on-a-timer.md).
+- Nothing guesses what a restore has lost. [The operator marks a restored disk](decisions/marked-disks.md), [only an operator recovers](decisions/only-an-operator-recovers.md), and [no date decides between two writes](decisions/no-date-chooses-a-value.md).
 
 **The seal**
 
 - A committee [agrees by Tendermint](decisions/seal-votes.md) on [one table of all heads](decisions/seal-protocol.md), and on [the time](decisions/cluster-time.md).
-- The notaries keep [one log of the fleet's notes](decisions/one-log-of-the-fleets-notes.md), which [questions read by topic](decisions/reading-the-fleets-notes.md). The seal records [which nodes are cut off](decisions/cut-offs.md).
-- Askers [read losses from the roster and the seal](decisions/askers-read-losses-from-the-seal.md). [A roster change moves little](decisions/a-roster-change-moves-little.md).
+- The notaries keep [one log of the fleet's notes](decisions/one-log-of-the-fleets-notes.md), so a question [reads only its own topics](decisions/reading-the-fleets-notes.md).
+- The seal records [which nodes are cut off](decisions/cut-offs.md), so a dead node is a gap only where an answer needs it.
+- Askers [read losses from the roster and the seal](decisions/askers-read-losses-from-the-seal.md), where nobody can leave one out.
+- [A roster change moves few copies and seats](decisions/a-roster-change-moves-little.md).
 
 **Proofs**
 
-- [A proof is the pages that a reader touched](decisions/proofs-are-pages.md), and [evidence is a claim with its pages](decisions/claims.md).
-- A search only drafts an answer, and [a kernel checks it](decisions/a-kernel-that-checks-drafts.md), in [a crate of its own](decisions/five-crates-for-the-checker.md). An older answer has [its causes tested](decisions/testing-the-causes-of-older-answers.md).
-- There is [one rule for "verified"](decisions/one-rule.md), and [no status without its check](decisions/no-status-without-its-check.md). A receiver is [held against its senders](decisions/confrontation.md).
+- There is one kind of proof: [the pages that a reader touched](decisions/proofs-are-pages.md). Evidence is [a claim with its pages](decisions/claims.md).
+- A search only drafts an answer. [A kernel checks it](decisions/a-kernel-that-checks-drafts.md), in [a crate of its own](decisions/five-crates-for-the-checker.md). An earlier release's answer is such a draft, and [its causes are tested](decisions/testing-the-causes-of-older-answers.md).
+- There is [one rule for "verified"](decisions/one-rule.md), with no shortcuts, and [no status without its check](decisions/no-status-without-its-check.md). What a node received is [compared with its senders' logs](decisions/confrontation.md).
 
 **Causes**
 
-- `why` explains [a burst](decisions/bursts.md) or [a window](decisions/causes-of-a-window.md), and [folds the hunt](decisions/folding-the-hunt.md) after a withdrawal.
-- [Each cause is tested](decisions/testing-each-cause.md), and a `why-not` [runs a cure](decisions/why-not-tests-its-causes.md). At a deadline, the cause is [what failed to happen](decisions/naming-what-failed-to-happen.md).
-- [Trials run on the fleet's inputs](decisions/trials-on-inputs.md), and [the logs overrule them](decisions/logs-overrule-the-notes.md). In a large fleet a `why-not` [reads one path](decisions/why-not-along-one-path.md).
-- Other software is [observed](decisions/observed-tables.md), routers by [a passive tap](decisions/a-passive-tap.md). A trigger is [chosen by undoing it](decisions/observed-triggers-by-undoing.md).
+- `why` explains [a burst](decisions/bursts.md) or [a window](decisions/causes-of-a-window.md) of changes, since the last change says little. It [folds the dead paths](decisions/folding-the-hunt.md) that routers try after a withdrawal.
+- [Each cause is tested](decisions/testing-each-cause.md) by running the rules without it, and a `why-not` [runs a cure](decisions/why-not-tests-its-causes.md). At a deadline, the cause is [what failed to happen](decisions/naming-what-failed-to-happen.md).
+- Those [trials run on the whole fleet's inputs](decisions/trials-on-inputs.md), and [the logs overrule them](decisions/logs-overrule-the-notes.md). In a large fleet a `why-not` [reads one path](decisions/why-not-along-one-path.md).
+- Other software is [observed and explained afterwards](decisions/observed-tables.md), routers by [a passive tap](decisions/a-passive-tap.md). An observation's trigger is [chosen by undoing it](decisions/observed-triggers-by-undoing.md).
 
 **Speed**
 
-- The asker [prefetches by key](decisions/depth.md), [asks witnesses early](decisions/hedging.md), and [keeps large questions apart](decisions/large-beside-small.md). [A gateway needs no trust](decisions/gateway.md).
-- [The asking process](decisions/asking-process.md) polls questions on a pool, hedges once, and keeps a settled window's seal.
-- [An answer is checked once](decisions/check-once.md), and [each verdict does little twice](decisions/less-work-in-each-verdict.md). [A trial costs what it touches](decisions/trials-that-cost-what-they-touch.md).
+- The asker [prefetches by key](decisions/depth.md) to save round trips, [asks witnesses early](decisions/hedging.md) when a node is slow, and [keeps large questions apart from small ones](decisions/large-beside-small.md). It runs [all questions on one pool of threads](decisions/asking-process.md).
+- [A gateway needs no trust](decisions/gateway.md). A client near it runs the question itself, so [an answer is checked once](decisions/check-once.md).
+- The checker [repeats little work](decisions/less-work-in-each-verdict.md), and [a trial applies only the changes near its path](decisions/trials-that-cost-what-they-touch.md).
 
 **Testing**
 
-- The [simulator](decisions/simulator.md) judges by [a lawful run](decisions/lawful-run.md), and causes are judged [under random rules](decisions/judge-of-random-rules.md).
-- The benchmark [does not fence its incidents in](decisions/incident-benchmark.md), and costs are [counted on a fleet under the virtual clock](decisions/a-fleet-under-the-virtual-clock.md).
+- The [simulator](decisions/simulator.md) judges each answer by [what a node would have held had it obeyed the rules](decisions/lawful-run.md). Causes are judged [under random rules](decisions/judge-of-random-rules.md).
+- The benchmark's incidents [spread through the whole fleet](decisions/incident-benchmark.md), liars included. Costs are [counted under a virtual clock](decisions/a-fleet-under-the-virtual-clock.md), so that they repeat.

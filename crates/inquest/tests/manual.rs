@@ -39,7 +39,10 @@ fn every_page_with_commands_is_run() {
 #[test]
 fn every_link_leads_to_a_file_and_a_heading() {
     let mut broken = Vec::new();
-    for path in [markdown_in("."), markdown_in("docs")].concat() {
+    let crates = std::fs::read_dir(root().join("crates")).unwrap();
+    let crates = crates.map(|entry| entry.unwrap().path()).filter(|path| path.is_dir());
+    let folders = [".", "docs", "crates", "journal", "tools/history"].map(PathBuf::from);
+    for path in folders.into_iter().chain(crates).flat_map(markdown_in) {
         let text = read(&path);
         let links = text.split("](").skip(1).filter_map(|rest| Some(rest.split_once(')')?.0));
         for link in links.filter(|link| !link.contains("://")) {
@@ -120,7 +123,7 @@ fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
-fn markdown_in(folder: &str) -> Vec<PathBuf> {
+fn markdown_in(folder: impl AsRef<Path>) -> Vec<PathBuf> {
     let paths = std::fs::read_dir(root().join(folder)).unwrap().map(|entry| entry.unwrap().path());
     paths.filter(|path| path.extension().is_some_and(|it| it == "md")).collect()
 }
