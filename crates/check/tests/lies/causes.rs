@@ -11,6 +11,7 @@ use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::bursts::{LINE, ORIGIN, burst, causes, quiet};
+use crate::cores::on_all_cores;
 use crate::stage::{Conduct, PREFIX, ROUTE, Reading, Stage, id};
 use crate::stories::{Disturbance, Story, World};
 
@@ -495,17 +496,17 @@ fn reset_a_link(stage: &mut Stage, random: &mut ChaCha8Rng) {
     }
 }
 
-fn judge_stories(seeds: Range<u64>, world: impl Fn(&mut ChaCha8Rng) -> World) {
+fn judge_stories(seeds: Range<u64>, world: impl Fn(&mut ChaCha8Rng) -> World + Sync) {
     judge_disturbed(seeds, world, |_, _| {});
 }
 
 fn judge_disturbed(
     seeds: Range<u64>,
-    world: impl Fn(&mut ChaCha8Rng) -> World,
+    world: impl Fn(&mut ChaCha8Rng) -> World + Sync,
     disturb: Disturbance,
 ) {
-    let (mut mistakes, mut judged) = (Vec::new(), 0);
-    for seed in more_seeds().unwrap_or(seeds) {
+    let verdicts = on_all_cores(&Vec::from_iter(more_seeds().unwrap_or(seeds)), |&seed| {
+        let (mut mistakes, mut judged) = (Vec::new(), 0);
         let story = Story::disturbed(seed, &world, disturb);
         let parts = 0..1 << story.changes.len();
         let outcomes: Vec<_> = parts.map(|part| story.outcome(|at| part >> at & 1 == 1)).collect();
@@ -516,9 +517,11 @@ fn judge_disturbed(
             let told = |what| format!("seed {seed}, r-{node} {key}: {what}, in {story}");
             mistakes.extend(judge.why().into_iter().chain(judge.effects()).map(told));
         }
-    }
+        (mistakes, judged)
+    });
+    let mistakes = verdicts.iter().flat_map(|it| &it.0).cloned().collect_vec();
     assert!(mistakes.is_empty(), "{} mistakes:\n{}", mistakes.len(), mistakes.join("\n"));
-    assert!(judged > 0);
+    assert!(verdicts.iter().any(|&(_, judged)| judged > 0));
 }
 
 /// For a longer hunt, as with `INQUEST_STORIES=1000..5000`.

@@ -11,6 +11,7 @@ use inquest_rules::{Cause, Kind};
 use itertools::Itertools;
 use rand_chacha::ChaCha8Rng;
 
+use crate::cores::on_all_cores;
 use crate::stage::{PREFIX, id};
 use crate::stories::{Story, World};
 
@@ -111,9 +112,8 @@ struct Case<'a> {
     stands: bool,
 }
 
-fn judge_stories(count: u64, world: impl Fn(&mut ChaCha8Rng) -> World) {
-    let (mut cured, mut wrong) = (0, Vec::new());
-    for seed in 0..count {
+fn judge_stories(count: u64, world: impl Fn(&mut ChaCha8Rng) -> World + Sync) {
+    let verdicts = on_all_cores(&Vec::from_iter(0..count), |&seed| {
         let story = Story::play(seed, &world);
         let inputs = inputs_of(&story);
         let values = story.outcome(|_| false).into_iter().zip(story.outcome(|_| true));
@@ -128,14 +128,14 @@ fn judge_stories(count: u64, world: impl Fn(&mut ChaCha8Rng) -> World) {
             let values = values.filter_map(|(it, stands)| Some((node, it.as_deref()?, stands)));
             questions.extend(values.filter(|it| it.1 != key));
         }
-        for (node, asked, stands) in questions {
+        let judge = |(node, asked, stands)| {
             let case = Case { story: &story, inputs: &inputs, node, asked, stands };
-            match case.judge() {
-                Ok(has_cure) => cured += u64::from(has_cure),
-                Err(flaw) => wrong.push(format!("seed {seed}, r-{node} {asked}: {flaw}")),
-            }
-        }
-    }
+            case.judge().map_err(|flaw| format!("seed {seed}, r-{node} {asked}: {flaw}"))
+        };
+        questions.into_iter().map(judge).collect_vec()
+    });
+    let (have_cures, wrong): (Vec<_>, Vec<_>) = verdicts.into_iter().flatten().partition_result();
+    let cured: u64 = have_cures.into_iter().map(u64::from).sum();
     assert!(wrong.is_empty(), "{} wrong answers:\n{}", wrong.len(), wrong.join("\n"));
     assert!(cured > count / 5, "only {cured} questions had a cure");
 }

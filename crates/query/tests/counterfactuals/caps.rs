@@ -3,9 +3,9 @@
 use inquest_check::Answer;
 use itertools::Itertools;
 
+use crate::cores::on_all_cores;
 use crate::draw;
 use crate::play::Played;
-use crate::sweep::on_all_cores;
 
 #[test]
 fn with_every_cap_at_1_or_2_an_answer_is_the_same_or_says_where_it_stopped() {

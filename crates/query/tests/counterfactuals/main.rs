@@ -3,6 +3,8 @@
 
 mod caps;
 mod case;
+#[path = "../../../check/tests/lies/cores.rs"]
+mod cores;
 mod cures;
 mod deadlines;
 mod draw;
@@ -30,7 +32,8 @@ use std::{env, fs};
 use itertools::Itertools;
 
 use crate::case::{Case, Verb};
-use crate::sweep::{Sweep, finds, on_all_cores};
+use crate::cores::on_all_cores;
+use crate::sweep::{Sweep, finds};
 
 #[test]
 fn why_names_the_true_causes_under_any_rules() {

@@ -17,7 +17,7 @@ use itertools::Itertools;
 use self::judge::Grade;
 use self::noise::Noise;
 use self::story::Story;
-use crate::sweep::on_all_cores;
+use crate::cores::on_all_cores;
 
 #[test]
 fn answers_about_observed_tables_are_true_in_any_system() {

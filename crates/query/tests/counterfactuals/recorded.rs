@@ -10,9 +10,9 @@ use inquest_check::answer::Status;
 use itertools::Itertools;
 
 use crate::case::Case;
+use crate::cores::on_all_cores;
 use crate::draw;
 use crate::play::Played;
-use crate::sweep::on_all_cores;
 
 #[test]
 fn the_answers_for_the_examples_are_as_recorded() {

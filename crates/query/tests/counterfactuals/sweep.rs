@@ -3,8 +3,6 @@
 use std::cmp::Reverse;
 use std::fmt::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Mutex;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use inquest_check::Answer;
@@ -12,6 +10,7 @@ use inquest_check::answer::Outcome;
 use itertools::Itertools;
 
 use crate::case::{Case, Question, Step, Verb};
+use crate::cores::on_all_cores;
 use crate::draw;
 use crate::events::CUT;
 use crate::past::QUIET_MS;
@@ -208,18 +207,5 @@ fn keeps_episodes_apart(case: &Case) -> bool {
             Step::Tick(_) => {}
         }
         true
-    })
-}
-
-/// The checker uses rayon's pool itself, and a job that waited there would take up other cases meanwhile.
-pub fn on_all_cores<T: Sync, U: Send>(items: &[T], work: impl Fn(&T) -> U + Sync) -> Vec<U> {
-    let queue = Mutex::new(items.iter().enumerate());
-    let next = || queue.lock().unwrap().next();
-    let worker = || std::iter::from_fn(next).map(|(index, item)| (index, work(item))).collect_vec();
-    thread::scope(|scope| {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let workers = (0..cores).map(|_| scope.spawn(worker)).collect_vec();
-        let done = workers.into_iter().flat_map(|worker| worker.join().unwrap());
-        done.sorted_by_key(|it| it.0).map(|it| it.1).collect()
     })
 }

@@ -12,6 +12,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::cores::on_all_cores;
 use crate::stage::{Conduct, PREFIX, ROUTE, Stage, id};
 
 const NODES: usize = 200;
@@ -429,8 +430,8 @@ fn with_any_log_unread_nothing_is_verified_that_the_complete_answer_lacks() {
 }
 
 fn judge_fleets(seeds: std::ops::Range<u64>) {
-    let (mut wrong, mut cured) = (Vec::new(), 0);
-    for seed in seeds.clone() {
+    let verdicts = on_all_cores(&Vec::from_iter(seeds.clone()), |&seed| {
+        let (mut wrong, mut cured) = (Vec::new(), 0);
         let mut fleet = Fleet::played(seed);
         for asked in fleet.questions() {
             let answer = fleet.stage.why_not(asked.0, &asked.tuple());
@@ -456,7 +457,10 @@ fn judge_fleets(seeds: std::ops::Range<u64>) {
                 wrong.push(format!("seed {seed}, r-{node} --gone: {}", fleet.show(&answer)));
             }
         }
-    }
+        (wrong, cured)
+    });
+    let wrong = verdicts.iter().flat_map(|it| &it.0).cloned().collect_vec();
+    let cured: usize = verdicts.iter().map(|it| it.1).sum();
     assert!(wrong.is_empty(), "{} wrong answers:\n{}", wrong.len(), wrong.join("\n"));
     assert!(cured > 2 * seeds.count(), "only {cured} questions had a cure");
 }
