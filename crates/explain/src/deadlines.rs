@@ -1,4 +1,8 @@
 //! Where a trail ends at the tick of a clock, the cause is the renewal that stayed away.
+//!
+//! The renewal passes its test if the tick changes nothing with a higher number in that renewal. If it had come
+//! less than twice, the tick is a second cause. A why-not also names the last tick if that came within 250 ms of
+//! the deadline, since the clock may have been set just that once.
 
 use std::cmp::Reverse;
 

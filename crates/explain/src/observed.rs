@@ -3,6 +3,11 @@
 //! An observation is its node's own word, like an input. It is verified once it is read from a
 //! sealed log and linked to the question by the program's `explain` rules. Nothing here accuses a
 //! node for what it saw: what no rule accounts for is marked, and ends the trail.
+//!
+//! For each change, the rules run on all that stood near it, up to 2 s after it, and the first that fits wins.
+//! The trigger is the last change that passes its test. A change is unexplained only if the feeds ran for 5 s on
+//! each side of it. Unless a rule is `in step`, time is all that links two logs, so the link is a guess if a key
+//! returns to one value faster than the feeds agree on times.
 
 mod absences;
 mod account;

@@ -4,6 +4,11 @@
 //! trials that the search has run anyway. A new trial is run only in a table that
 //! [needs them](inquest_rules::Program::needs_trials). Elsewhere a chain of real changes is enough, unless a
 //! trial speaks against it: the replay of each step has shown that it follows from the one before.
+//!
+//! A change that came after the burst matters only in place of a cause that was undone. An effect also passes if
+//! a tested effect set it off, and a message or a renewal passes with the change that it carries. If `effects` is
+//! about no input or choice, there is nothing to undo, so a tuple passes if its rules cannot do without the
+//! effect that it cites.
 
 mod causes;
 mod effects;

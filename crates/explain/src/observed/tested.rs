@@ -1,4 +1,8 @@
 //! Which root causes have passed their test. `docs/causes.md` says what that is.
+//!
+//! Besides the marked ones, these are untested: an absence whose grounds all stood, with the edits since the tuple
+//! last came; a change that was undone or replaced, or whose tuple a condition would refuse anyway; and the loss
+//! of a backup that the key never held.
 
 use foldhash::HashSet;
 use inquest_proof::Body;

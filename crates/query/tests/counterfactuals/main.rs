@@ -1,5 +1,5 @@
 //! Holds the answers under random rules and stories to what would have happened otherwise.
-//! docs/lab.md says how to run a sweep.
+//! CONTRIBUTING.md says how to run a sweep.
 
 mod caps;
 mod case;

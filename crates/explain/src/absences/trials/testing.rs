@@ -2,6 +2,16 @@
 //!
 //! A cause passes if a cure is run that undoes it, and from which no edit can be dropped. The search and its
 //! trials only suggest what to run. The test adds no vertex to the answer, and no gap but for a page that it is denied.
+//!
+//! These causes pass without being an edit. If none passes, the outcome is `unknown`, or `filtered` for a failed
+//! condition or a cycle that no input could cure.
+//!
+//! | cause | its test |
+//! |---|---|
+//! | The absence of a tuple that a condition refuses | A listed cure lets that tuple pass. |
+//! | An input that is `unreachable` | The cure builds a way to it, and fails without it. |
+//! | With `--gone`, what allows a choice | The choice is a tested cause, and the rules would not allow it without this. |
+//! | With `--gone` in a large fleet, a link with a detour | The tuple stands without the detours, and goes without the link too. |
 
 mod causes;
 mod claimed;
