@@ -8,7 +8,7 @@ use inquest_query::{Changes, ChangesQuestion, STALE_MS, Source};
 use inquest_roster::{NodeId, Time};
 
 use crate::gateway::Gateway;
-use crate::{Cause, Problem, Remote, RemoteError};
+use crate::{Problem, Remote, RemoteError};
 
 /// The gateway's own asker, under the limits that hold for every client.
 pub(crate) struct Queued<'a>(pub &'a Arc<Gateway>);
@@ -81,23 +81,15 @@ impl Source for Remote {
     /// No proof comes with it, so the counts that the gateway has proven are proven again here.
     async fn changes(&self, question: &ChangesQuestion) -> Result<Changes, RemoteError> {
         let node = question.node.map(|node| self.cluster().roster().name(node));
-        let path = |clock: &str| {
-            let parameters = [
-                ("tuple", question.tuple.clone()),
-                ("node", node.clone().unwrap_or_default()),
-                ("from", format!("{}{clock}", question.scope.from)),
-                ("to", format!("{}{clock}", question.scope.to)),
-            ];
-            let query = serde_urlencoded::to_string(parameters).expect("pairs of strings encode");
-            format!("/api/changes?{query}")
-        };
-        // Without the word, these dates could be taken for real times. 0.2.0 does not know it.
-        let changes: Changes = match self.get(&path(" cluster")).await {
-            Err(RemoteError::Refused(problem)) if problem.cause == Cause::Usage => {
-                self.get(&path("")).await?
-            }
-            reply => reply?,
-        };
+        // Without the word, these dates could be taken for real times.
+        let parameters = [
+            ("tuple", question.tuple.clone()),
+            ("node", node.unwrap_or_default()),
+            ("from", format!("{} cluster", question.scope.from)),
+            ("to", format!("{} cluster", question.scope.to)),
+        ];
+        let query = serde_urlencoded::to_string(parameters).expect("pairs of strings encode");
+        let changes: Changes = self.get(&format!("/api/changes?{query}")).await?;
         if changes.seal.roster != self.cluster().rosters().fingerprint().to_string() {
             self.refresh_roster().await?;
         }

@@ -103,10 +103,6 @@ impl PageSet {
         self.add(Lazy { packed: page.packed().clone(), page: Some(page).into() })
     }
 
-    pub fn contains(&self, id: PageId) -> bool {
-        self.0.read().by_id.contains_key(&id)
-    }
-
     /// In order of id.
     pub fn packed(&self) -> Vec<Packed> {
         let shelved = self.0.read();

@@ -52,7 +52,7 @@ impl<'a> Input<'a> {
     }
 
     /// None unless it is written as [`Put::varint`] would.
-    pub fn shortest_varint(&mut self) -> Option<u64> {
+    pub(crate) fn shortest_varint(&mut self) -> Option<u64> {
         let (bytes, value) = (self.0, self.long_varint()?);
         let last = bytes.len() - self.0.len() - 1;
         (last == 0 || bytes[last] > 0 && value >> (7 * last) == u64::from(bytes[last]))
@@ -93,12 +93,12 @@ impl<'a> Input<'a> {
         self.take(length)
     }
 
-    pub fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
     /// The rest of the input as `N` sized columns.
-    pub fn columns<const N: usize>(mut self) -> Option<[Self; N]> {
+    pub(crate) fn columns<const N: usize>(mut self) -> Option<[Self; N]> {
         let mut columns = [Self::default(); N];
         for column in &mut columns {
             *column = Self(self.sized()?);

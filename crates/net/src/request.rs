@@ -135,7 +135,7 @@ pub enum Request {
 
 impl Request {
     /// Whether it changes nothing at the node, and is of use to a question. A gateway passes on no other.
-    pub fn only_reads(&self) -> bool {
+    pub(crate) fn only_reads(&self) -> bool {
         match self {
             Self::Seal { .. }
             | Self::Status

@@ -71,11 +71,6 @@ impl RequestHandler {
         Signer::new(self.key.clone(), self.cluster().rosters(), self.board.me, incarnation)
     }
 
-    /// The stored pages of `owner`'s log, if the node owns or witnesses it.
-    pub fn pages(&self, owner: NodeId) -> Option<Arc<dyn Pages + Send>> {
-        self.shelf.pages(owner).map(|pages| Arc::new(pages) as _)
-    }
-
     pub fn app(&self) -> App {
         self.app.clone()
     }

@@ -59,7 +59,7 @@ impl<'w> Prover<'w> {
         (trust, doubts.waiting.map(|send| send.until - 1))
     }
 
-    pub fn session<'a>(
+    pub(crate) fn session<'a>(
         &mut self,
         account: &'a Beliefs,
         moment: Moment,

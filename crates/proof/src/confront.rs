@@ -515,7 +515,7 @@ impl<'w> Prover<'w> {
     }
 
     /// For use with a gap at the sender.
-    pub fn unconfirmed(&self, peer: NodeId) -> Trust {
+    pub(crate) fn unconfirmed(&self, peer: NodeId) -> Trust {
         Trust::listed(format!("{} could not confirm what it had sent", self.name(peer)))
     }
 

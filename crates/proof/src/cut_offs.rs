@@ -33,7 +33,7 @@ pub struct CutOffs {
 
 impl CutOffs {
     /// For another graph of the same build.
-    pub fn blank(&self) -> Self {
+    pub(crate) fn blank(&self) -> Self {
         Self { spared: BTreeSet::new(), ..self.clone() }
     }
 

@@ -47,7 +47,7 @@ pub type Taken = BTreeMap<NodeId, Vec<Arc<Finished>>>;
 
 pub struct Findings<'w> {
     verifier: &'w Verifier,
-    pub logs: HashMap<NodeId, &'w LogCheck>,
+    pub(crate) logs: HashMap<NodeId, &'w LogCheck>,
     at_hand: &'w dyn AtHand,
     meter: Meter,
     /// Whether some task was not at hand.
@@ -94,7 +94,7 @@ impl<'w> Findings<'w> {
     }
 
     /// The result of a task that has been run.
-    pub fn get(&self, node: NodeId, task: &Task) -> Option<&Found> {
+    pub(crate) fn get(&self, node: NodeId, task: &Task) -> Option<&Found> {
         let found = self.logs.get(&node).and_then(|log| log.agenda().use_found(task));
         let taken = || self.taken_at((*self.places.read().get(&node)?.get(task)?)?);
         found.or_else(taken)
@@ -130,7 +130,7 @@ impl<'w> Findings<'w> {
     }
 
     /// For a try that lacks much. It runs no more tasks itself, since all cores can run them afterwards.
-    pub fn close(&self) {
+    pub(crate) fn close(&self) {
         self.is_closed.store(true, Relaxed);
     }
 

@@ -116,7 +116,7 @@ impl Prover<'_> {
     }
 
     /// Whether a page was not served, or the asker had no time or memory for it.
-    pub fn lacks_pages(&self) -> bool {
+    pub(crate) fn lacks_pages(&self) -> bool {
         self.gaps.iter().any(Gap::lacks_pages)
     }
 

@@ -37,7 +37,7 @@ pub struct Prover<'w> {
     pub question: &'w Question,
     pub verifier: &'w Verifier,
     pub logs: &'w HashMap<NodeId, &'w LogCheck>,
-    pub findings: &'w Findings<'w>,
+    pub(crate) findings: &'w Findings<'w>,
     pub cells: Cells<'w>,
     pub(crate) ledger: Ledger<'w>,
     pub(crate) screening: Screening,
@@ -57,9 +57,9 @@ pub struct Prover<'w> {
     /// The queries that may prove notes false which have been put right.
     pub misnoted: Vec<(NodeId, LogQuery)>,
     pub(crate) convictions: HashMap<NodeId, usize>,
-    pub compared: Vec<Compared<'w>>,
+    pub(crate) compared: Vec<Compared<'w>>,
     /// See [`Prover::charge`].
-    pub work: usize,
+    pub(crate) work: usize,
     /// See [`Prover::spend_screening`].
     pub(crate) unspent: AtomicUsize,
     pub vertices: Vec<Vertex<'w>>,
@@ -222,13 +222,13 @@ impl<'w> Prover<'w> {
     }
 
     /// A finding that happens to be there. What is made of it must not depend on that.
-    pub fn at_hand(&mut self, node: NodeId, task: &Task) -> Option<&'w Finding> {
+    pub(crate) fn at_hand(&mut self, node: NodeId, task: &Task) -> Option<&'w Finding> {
         self.read.insert(node);
         self.peek(node, task)
     }
 
     /// The same, without counting the log as read.
-    pub fn peek(&self, node: NodeId, task: &Task) -> Option<&'w Finding> {
+    pub(crate) fn peek(&self, node: NodeId, task: &Task) -> Option<&'w Finding> {
         self.findings.get(node, task)?.as_deref().ok()
     }
 

@@ -32,7 +32,7 @@ pub struct Screened {
     pub accounts: Vec<Option<Option<Position>>>,
     pub(crate) strangers: Vec<bool>,
     /// The first of the findings that it lacked, which have been asked for.
-    pub lacked: Option<Box<(NodeId, Task)>>,
+    pub(crate) lacked: Option<Box<(NodeId, Task)>>,
     /// Whether it lacked a page, which may yet come.
     lacked_pages: bool,
     read: Vec<NodeId>,

@@ -211,7 +211,7 @@ impl Prover<'_> {
         sent.zip(said).is_some_and(|(sent, said)| sent != said)
     }
 
-    pub fn sent(&self, at: usize) -> Option<Message> {
+    pub(crate) fn sent(&self, at: usize) -> Option<Message> {
         message_out(self.vertices[at].id.node(), &self.step_at(at)?.record)
     }
 }

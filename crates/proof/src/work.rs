@@ -20,7 +20,7 @@ pub const MAX_TRIED: usize = 1 << 25;
 
 impl Prover<'_> {
     /// Counts one pass over so many of a node's messages. Past the limit, lists a gap instead.
-    pub fn charge(
+    pub(crate) fn charge(
         &mut self,
         node: NodeId,
         messages: usize,

@@ -21,7 +21,7 @@ impl Members {
         self.0.is_empty()
     }
 
-    pub fn get(&self, index: usize) -> Option<&Member> {
+    pub(crate) fn get(&self, index: usize) -> Option<&Member> {
         self.0.get(index).map(Arc::as_ref)
     }
 

@@ -96,7 +96,7 @@ impl Program {
     }
 
     /// Whether an earlier or later version has the same rules and preferences for a table.
-    pub fn derives_alike(&self, other: &Self, table: TableId) -> bool {
+    pub(crate) fn derives_alike(&self, other: &Self, table: TableId) -> bool {
         let Some((ours, theirs)) = self.table(table).zip(other.table(table)) else { return false };
         let [our_rules, their_rules] = [self, other]
             .map(|it| it.writers_of(ours.head_space()).map(|rule| (&rule.head, &rule.body)));

@@ -109,7 +109,7 @@ impl Observer {
         if self.addresses.is_some() { std::mem::take(&mut self.sightings) } else { Vec::new() }
     }
 
-    pub fn counters(&self) -> Counters {
+    pub(crate) fn counters(&self) -> Counters {
         self.counters
     }
 

@@ -183,17 +183,17 @@ impl Family {
         }
     }
 
-    pub fn has(self, prefix: &IpNet) -> bool {
+    pub(crate) fn has(self, prefix: &IpNet) -> bool {
         matches!(prefix, IpNet::V4(_)) == (self == Self::V4)
     }
 }
 
 impl Range {
-    pub fn only(prefix: IpNet) -> Self {
+    pub(crate) fn only(prefix: IpNet) -> Self {
         Self { within: prefix, shortest: prefix.prefix_len(), longest: prefix.prefix_len() }
     }
 
-    pub fn has(&self, prefix: &IpNet) -> bool {
+    pub(crate) fn has(&self, prefix: &IpNet) -> bool {
         (self.shortest..=self.longest).contains(&prefix.prefix_len())
             && self.within.contains(prefix)
     }

@@ -26,7 +26,7 @@ pub struct Book {
 }
 
 impl List {
-    pub fn has_sent(&self, peer: NodeId, table: TableId) -> bool {
+    pub(crate) fn has_sent(&self, peer: NodeId, table: TableId) -> bool {
         let place = self.sent.binary_search_by_key(&peer, |&(peer, _)| peer);
         place.is_ok_and(|at| self.sent[at].1.has(table))
     }
@@ -48,7 +48,7 @@ pub(super) fn at(notes: &[Dated], position: Position) -> Option<&Dated> {
 
 impl Book {
     /// The last note under a key.
-    pub fn last(&self, key: &[u8]) -> Option<&Dated> {
+    pub(crate) fn last(&self, key: &[u8]) -> Option<&Dated> {
         self.list.notes.iter().rfind(|note| *note.what.key() == *key)
     }
 }

@@ -111,7 +111,7 @@ impl NotesPage {
         self.spine.closed
     }
 
-    pub fn is_checkpoint(&self) -> bool {
+    pub(crate) fn is_checkpoint(&self) -> bool {
         self.spine.is_checkpoint
     }
 

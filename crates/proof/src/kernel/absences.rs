@@ -211,7 +211,7 @@ impl<'w> Prover<'w> {
         }
     }
 
-    pub fn is_observed(&self, keys: &Pattern) -> bool {
+    pub(crate) fn is_observed(&self, keys: &Pattern) -> bool {
         let table = self.cluster.latest_program().table(keys.table());
         table.is_some_and(|it| matches!(it.observed, Some(Observed::From(_))))
     }

@@ -27,10 +27,10 @@ pub(crate) const NO_EVIDENCE: &str = "it contradicts its log, but the evidence i
 
 /// An account of beliefs that has been compared with its sender's.
 pub struct Compared<'w> {
-    pub beliefs: &'w Beliefs,
+    pub(crate) beliefs: &'w Beliefs,
     /// The first send that had not arrived by its end.
-    pub waiting: Option<Position>,
-    pub under: Option<usize>,
+    pub(crate) waiting: Option<Position>,
+    pub(crate) under: Option<usize>,
     /// The cell that it is part of, in place of a vertex.
     pub cell: Option<usize>,
 }
@@ -220,7 +220,7 @@ impl<'w> Prover<'w> {
     }
 
     /// Lowers a vertex, or else the question.
-    pub fn doubt(&mut self, node: NodeId, under: Option<usize>, trust: Trust) {
+    pub(crate) fn doubt(&mut self, node: NodeId, under: Option<usize>, trust: Trust) {
         match under {
             Some(at) => self.vertices[at].trust.lower_to(trust),
             None => self.doubt_question(node, trust),

@@ -44,7 +44,7 @@ type Filed<T> = Option<Result<T, Unfiled>>;
 
 impl Lookups {
     /// Those that tries have lacked pages for. The next try does without what has not come by then.
-    pub fn take_lacking(&self) -> Vec<Lookup> {
+    pub(crate) fn take_lacking(&self) -> Vec<Lookup> {
         let lacking = Vec::from_iter(self.lacking.lock().drain());
         self.asked.lock().extend(lacking.iter().cloned());
         lacking

@@ -64,7 +64,7 @@ impl<'w> Prover<'w> {
     }
 
     /// Tries each claim. If one is proven, names the node and says what that does to its word.
-    pub fn prove(
+    pub(crate) fn prove(
         &mut self,
         node: NodeId,
         claims: impl IntoIterator<Item = Claim>,

@@ -14,10 +14,10 @@ pub enum Trust {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Doubt {
-    pub reason: String,
-    pub kind: DoubtKind,
+    pub(crate) reason: String,
+    pub(crate) kind: DoubtKind,
     /// The node upstream at which it arose.
-    pub upstream: Option<NodeId>,
+    pub(crate) upstream: Option<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,7 +39,7 @@ impl Trust {
         Self::doubt(DoubtKind::Listed, reason)
     }
 
-    pub fn doubt(kind: DoubtKind, reason: impl Into<String>) -> Self {
+    pub(crate) fn doubt(kind: DoubtKind, reason: impl Into<String>) -> Self {
         Self::Unverified(Doubt { reason: reason.into(), kind, upstream: None })
     }
 

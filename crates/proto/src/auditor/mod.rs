@@ -55,32 +55,28 @@ impl Auditor {
     }
 
     /// A replay whose engine or index outgrows `max_bytes` then ends.
-    pub fn with_limit(self, max_bytes: usize) -> Self {
+    pub(crate) fn with_limit(self, max_bytes: usize) -> Self {
         Self { max_bytes, ..self }
     }
 
     /// Whether that happened in the last block.
-    pub fn is_outgrown(&self) -> bool {
+    pub(crate) fn is_outgrown(&self) -> bool {
         self.is_outgrown
     }
 
     /// Whether it has proven a lie, and has no state to go on from.
-    pub fn has_lost_track_of_liar(&self) -> bool {
+    pub(crate) fn has_lost_track_of_liar(&self) -> bool {
         self.replay.is_none() && self.has_proven_lie()
     }
 
     /// Roughly the bytes of memory that it holds.
-    pub fn weight(&self) -> usize {
+    pub(crate) fn weight(&self) -> usize {
         self.replay.as_ref().map_or(0, |(replay, _)| replay.weight())
     }
 
     /// Gives that memory back. The next block starts from a snapshot.
-    pub fn forget(&mut self) {
+    pub(crate) fn forget(&mut self) {
         (self.replay, self.is_outgrown) = (None, false);
-    }
-
-    pub fn owner(&self) -> NodeId {
-        self.owner
     }
 
     /// How many times the log departed from the replay in a way that no claim could prove, before
@@ -94,7 +90,7 @@ impl Auditor {
     /// If the block does not follow the last one audited (a gap, a rollback, an earlier error),
     /// the auditor first catches up from `pages`. It returns verified evidence, and each kind of
     /// offence only once for each key of the owner.
-    pub fn block(
+    pub(crate) fn block(
         &mut self,
         cluster: &Cluster,
         head: &Signed<Head>,

@@ -275,7 +275,7 @@ impl Audits {
 }
 
 impl AuditMessage {
-    pub fn is_bulk(&self) -> bool {
+    pub(crate) fn is_bulk(&self) -> bool {
         matches!(self, Self::Draw(_) | Self::Fetched(..))
     }
 }

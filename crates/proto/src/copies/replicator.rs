@@ -162,12 +162,12 @@ impl Replicator {
     }
 
     /// How many witnesses are keeping up.
-    pub fn copies(&self) -> usize {
+    pub(crate) fn copies(&self) -> usize {
         self.tally(Candidate::counts)
     }
 
     /// How far each enlisted witness is, for the operator.
-    pub fn describe_witnesses(&self) -> String {
+    pub(crate) fn describe_witnesses(&self) -> String {
         let describe = |it: &Candidate| {
             let name = self.rosters.latest().name(it.node);
             match it.held() {
@@ -311,7 +311,7 @@ impl Replicator {
         }
     }
 
-    pub fn next_deadline(&self) -> Option<Time> {
+    pub(crate) fn next_deadline(&self) -> Option<Time> {
         self.next_review
     }
 

@@ -145,7 +145,7 @@ impl Witness {
         })
     }
 
-    pub fn with_tuning(self, tuning: Tuning) -> Self {
+    pub(crate) fn with_tuning(self, tuning: Tuning) -> Self {
         Self { tuning, ..self }
     }
 

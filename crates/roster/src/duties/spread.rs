@@ -12,7 +12,7 @@ impl Duties {
     }
 
     /// Whether a copy outlives the loss of any one rack.
-    pub fn is_spread(&self, owner: NodeId, keepers: &[NodeId]) -> bool {
+    pub(crate) fn is_spread(&self, owner: NodeId, keepers: &[NodeId]) -> bool {
         let owner = Some(owner)
             .filter(|&it| it.index() < self.places.len() && self.places.of_node(it).is_active);
         let mut all = owner.iter().chain(keepers);

@@ -36,7 +36,7 @@ pub(super) struct Halting {
 }
 
 impl Notary {
-    pub fn halt(&self) -> Option<Halt> {
+    pub(crate) fn halt(&self) -> Option<Halt> {
         self.rollback().or_else(|| self.lasting_obstacle())
     }
 

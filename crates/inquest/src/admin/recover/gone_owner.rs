@@ -29,7 +29,7 @@ pub async fn accept_for_gone_owner(
     let losses = agreed_losses(reports.collect(), &survey.rosters).with_context(|| {
         format!(
             "the keepers of {name} are still looking for its log. Start or retire the nodes that are \
-             down, upgrade those on release 0.4.0, and try again in a minute"
+             down, and try again in a minute"
         )
     })?;
     let Some(until) = losses.iter().map(|loss| loss.until).max() else { return Ok(None) };

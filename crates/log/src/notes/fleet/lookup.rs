@@ -193,10 +193,6 @@ impl FleetRequest {
         Self { lookups, held }
     }
 
-    pub fn lookups(&self) -> &[Lookup] {
-        &self.lookups
-    }
-
     /// As far as `pages` go, and as fits in one reply.
     pub fn serve(&self, pages: &dyn Pages) -> Vec<Packed> {
         let is_held = |id: PageId| {

@@ -32,7 +32,7 @@ impl Backlog {
 
 impl Replicator {
     /// Whether writing less would bring confirmations sooner. In a partition it would not.
-    pub fn outruns_witnesses(&self) -> bool {
+    pub(crate) fn outruns_witnesses(&self) -> bool {
         self.backlog.bytes > MAX_BYTES && self.tally(|it| it.counts() || it.lags()) > 0
     }
 }

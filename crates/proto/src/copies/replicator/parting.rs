@@ -19,7 +19,7 @@ pub(super) type Parting = BTreeMap<NodeId, u64>;
 
 impl Replicator {
     /// Call it with this node's row in each new seal.
-    pub fn prove_to_unnamed(&mut self, excerpt: &Arc<Excerpt>, out: &mut Outbox) {
+    pub(crate) fn prove_to_unnamed(&mut self, excerpt: &Arc<Excerpt>, out: &mut Outbox) {
         let Some(row) = &excerpt.row else { return };
         let head = row.head.body;
         if std::mem::replace(&mut self.proven, head.blocks) == head.blocks {
