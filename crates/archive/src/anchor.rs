@@ -36,6 +36,10 @@ impl Anchor {
         rosters: &Rosters,
     ) -> io::Result<Option<Arc<Excerpt>>> {
         let folder = LogFolder::of(self.me, rosters).seals();
+        if self.archive.hangs() {
+            // Questions wait for this, and the archivist's pauses grow long.
+            self.archive.list(&folder)?;
+        }
         let Some(kept) = &self.kept else {
             return Ok(self.kept.insert(self.read(&folder, rosters)?).clone());
         };

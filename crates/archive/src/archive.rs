@@ -3,7 +3,7 @@
 //! | name, under `CLUSTER/LOG/` | content |
 //! |---|---|
 //! | `blocks/FILE/UPLOADER/NONCE.N` | piece `N` of the file's frames |
-//! | `catalogs/FILE/UPLOADER/NONCE` | its catalog, which is uploaded last |
+//! | `catalogs/FILE/KEEPER/NONCE` | a receipt that names such pieces, and their catalog |
 //! | `seals/last` | the [anchor](crate::Anchor) of the log's owner |
 
 use std::io::{self, ErrorKind};
@@ -20,6 +20,10 @@ use crate::{Objects, Version};
 
 /// So much of the cluster's identity keeps clusters apart that share a URL.
 const CLUSTER_BYTES: usize = 8;
+/// A listing ends here, since a liar can add names without end. S3 gives so many in one request.
+pub(crate) const MAX_LISTED: usize = 1_000;
+/// The same for all files of a log.
+const MAX_LISTED_IN_PART: usize = 1 << 15;
 const OPENING: Duration = Duration::from_secs(4);
 
 pub struct Archive {
@@ -48,7 +52,7 @@ impl Archive {
         }
     }
 
-    /// If so, questions do without it until the archivist gets an answer.
+    /// If so, questions do without it until the [anchor](crate::Anchor) gets an answer.
     pub fn hangs(&self) -> bool {
         self.hangs.load(Relaxed)
     }
@@ -89,16 +93,28 @@ impl Archive {
         Ok(found)
     }
 
-    /// The rest of each name.
+    /// The rest of each name, as in the next two.
     pub(crate) fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        let names = self.request(|it| it.list(folder))?;
-        let rest = |name: &String| Some(name.strip_prefix(folder)?.strip_prefix('/')?.to_owned());
-        Ok(names.iter().filter_map(rest).collect())
+        self.request(|it| it.list(folder, MAX_LISTED)).map(|names| within(folder, &names))
+    }
+
+    /// For one of [`LogFolder::parts`].
+    pub(crate) fn list_part(&self, part: &str) -> io::Result<Vec<String>> {
+        self.request(|it| it.list(part, MAX_LISTED_IN_PART)).map(|names| within(part, &names))
+    }
+
+    pub(crate) fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.request(|it| it.folders(folder)).map(|names| within(folder, &names))
     }
 
     pub(crate) fn delete(&self, name: &str) -> io::Result<()> {
         self.request(|it| it.delete(name))
     }
+}
+
+fn within(folder: &str, names: &[String]) -> Vec<String> {
+    let rest = |name: &String| Some(name.strip_prefix(folder)?.strip_prefix('/')?.to_owned());
+    names.iter().filter_map(rest).collect()
 }
 
 pub fn cluster_folder(rosters: &Rosters) -> String {

@@ -5,6 +5,7 @@
 //! Each witness waits its turn, so a file is uploaded once unless an uploader fails or lies.
 
 mod check;
+mod retrieval;
 mod upkeep;
 mod upload;
 
@@ -109,22 +110,13 @@ struct Job<'a> {
 
 impl Archivist {
     pub fn new(me: NodeId, reader: Reader) -> Self {
-        Self { me, reader: reader.narrow(), logs: BTreeMap::new() }
+        Self { me, reader, logs: BTreeMap::new() }
     }
 
     /// Moves at most one file of the log, and sees to its upkeep. True if there may be more to do at once.
     pub fn tend(&mut self, store: &LogStore, duty: &Duty, now: Instant) -> bool {
-        let (rosters, reader) = (duty.rosters, &self.reader.under(duty.rosters.clone()));
-        let job = Job {
-            me: self.me,
-            archive: reader.archive(),
-            reader,
-            rosters,
-            folder: LogFolder::of(store.owner(), rosters),
-            store,
-            reaching: store.reaching(Some(Arc::new(reader.clone()))),
-            now,
-        };
+        let reader = self.reader.under(duty.rosters.clone()).narrow();
+        let job = Job::new(self.me, &reader, store, now);
         let progress = self.logs.entry(store.owner()).or_default();
         let mut held = [duty.sealed, progress.anchor].into_iter().flatten();
         progress.anchor = held.find(|head| store.has(head));
@@ -135,11 +127,16 @@ impl Archivist {
         let outcome = progress.step(&job, duty, &due);
         let trouble = outcome.as_ref().err().map(io::Error::to_string);
         match trouble {
-            Some(_) => progress.retry.lengthen(now, PAUSE),
+            Some(_) => _ = progress.retry.lengthen(now, PAUSE),
             None => progress.retry = Backoff::default(),
         }
         progress.outlook.trouble = trouble;
         outcome.unwrap_or(false)
+    }
+
+    /// [Takes back](retrieval) the end of what the archive has of a log, if that is beyond this copy.
+    pub fn retrieve(&self, store: &LogStore, rosters: &Rosters) -> io::Result<()> {
+        Job::new(self.me, &self.reader.under(rosters.clone()), store, Instant::now()).retrieve()
     }
 
     pub fn outlook(&self) -> Outlook {
@@ -208,6 +205,12 @@ impl Progress {
             let Some(passed) = moving.find_copy(job, anchor, &slots)? else {
                 return moving.upload_in_turn(job, anchor, rank, &slots);
             };
+            if !passed.is_own {
+                // The next try reads the whole copy again.
+                upload::vouch(job, file, &passed).inspect_err(|_| {
+                    moving.next_look = moving.next_upload.lengthen(job.now, LONG_PAUSE);
+                })?;
+            }
             job.store.keep_stub(&passed.receipt, &passed.catalog)?;
             if passed.has_all && job.store.drop_file(&slots)? {
                 let log = job.rosters.latest().name(job.store.owner());
@@ -306,7 +309,14 @@ fn count(failures: &mut BTreeMap<String, u32>, copy: &FileCopy, may_pass_later: 
     *count >= MAX_FAILURES
 }
 
-impl Job<'_> {
+impl<'a> Job<'a> {
+    fn new(me: NodeId, reader: &'a Reader, store: &'a LogStore, now: Instant) -> Self {
+        let (archive, rosters) = (reader.archive(), reader.rosters());
+        let folder = LogFolder::of(store.owner(), rosters);
+        let reaching = store.reaching(Some(Arc::new(reader.clone())));
+        Self { me, archive, reader, rosters, folder, store, reaching, now }
+    }
+
     /// No block from this one on is due. A log keeps `hot_ms` of its own time, and the snapshot before that.
     fn due_until(&self, head: &Head, hot_ms: u64) -> u64 {
         let pages = self.store.in_passing();
@@ -319,9 +329,10 @@ impl Backoff {
         self.0.is_none_or(|(until, _)| until <= now)
     }
 
-    fn lengthen(&mut self, now: Instant, (least, most): (Duration, Duration)) {
+    /// Gives its end.
+    fn lengthen(&mut self, now: Instant, (least, most): (Duration, Duration)) -> Instant {
         let pause = self.0.map_or(least, |(_, pause)| (pause * 2).min(most));
-        self.0 = Some((now + pause, pause));
+        self.0.insert((now + pause, pause)).0
     }
 }
 

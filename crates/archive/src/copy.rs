@@ -1,4 +1,8 @@
-//! One upload of one file.
+//! One copy of one file.
+//!
+//! Its pieces are uploaded once, and then its catalog. Each other keeper that has checked it adds that catalog
+//! again in its own name, with the versions of the pieces that it has read. So the way to a true copy is in a
+//! correct node's folder, whatever a lying uploader later adds to its own, or overwrites there.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -6,12 +10,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use inquest_log::{Head, Log, Pages};
+use inquest_roster::{NodeId, Rosters};
 use inquest_store::SignedBlock;
 use itertools::Itertools;
 use rand::seq::SliceRandom;
 
 use crate::Archive;
-use crate::archive::LogFolder;
+use crate::archive::{LogFolder, MAX_LISTED};
 
 /// The frames are cut into objects of this size, which fit in memory and take one request each.
 pub(crate) const PIECE_BYTES: u64 = 32 << 20;
@@ -22,14 +27,29 @@ const MAX_COPIES: usize = 16;
 pub(crate) struct FileCopy {
     pub folder: LogFolder,
     pub file: u64,
-    /// `UPLOADER/NONCE`.
+    /// `NODE/NONCE`, of its catalog or of its pieces.
     pub name: String,
 }
 
 impl FileCopy {
-    /// Some of those that the archive has. Uploaders take turns, and each has its own in random order.
+    /// With a name that nobody can foresee.
+    pub fn fresh(folder: &LogFolder, file: u64, me: NodeId, rosters: &Rosters) -> Self {
+        let name = format!("{}/{:032x}", rosters.latest().name(me), rand::random::<u128>());
+        Self { folder: folder.clone(), file, name }
+    }
+
+    /// Some of the catalogs that the archive has. Nodes take turns, and each has its own in random order.
     pub fn listed(archive: &Archive, folder: &LogFolder, file: u64) -> io::Result<Vec<Self>> {
-        let mut names = archive.list(&folder.catalogs(file))?;
+        let catalogs = folder.catalogs(file);
+        let mut names = archive.list(&catalogs)?;
+        // One node's names may have crowded out the others'. The policy keeps it from making further folders.
+        if names.len() >= MAX_LISTED {
+            names.clear();
+            for node in archive.folders(&catalogs)?.iter().take(MAX_COPIES) {
+                let own = archive.list(&format!("{catalogs}/{node}"))?;
+                names.extend(own.iter().map(|nonce| format!("{node}/{nonce}")));
+            }
+        }
         names.shuffle(&mut rand::rng());
         let mut turns = BTreeMap::<Option<String>, usize>::new();
         let with_turn = |name: String| {
@@ -39,6 +59,15 @@ impl FileCopy {
         };
         let names = names.into_iter().map(with_turn).sorted_by_key(|it| it.0).take(MAX_COPIES);
         Ok(names.map(|(_, name)| Self { folder: folder.clone(), file, name }).collect())
+    }
+
+    /// The pieces of the same file that a receipt names.
+    pub fn named(&self, name: &str) -> Self {
+        Self { folder: self.folder.clone(), file: self.file, name: name.into() }
+    }
+
+    pub fn is_by(&self, node: NodeId, rosters: &Rosters) -> bool {
+        self.name.split_once('/').is_some_and(|it| it.0 == rosters.latest().name(node))
     }
 
     pub fn catalog(&self) -> String {

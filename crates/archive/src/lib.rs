@@ -7,6 +7,7 @@
 //! |---|---|
 //! | A keeper deletes a file only after it has read all of it back, and proven each block by the sealed head. | Junk from an uploader or the store erases nothing. |
 //! | Each upload has a name of its own that nobody can foresee, and is never written again. | A liar cannot take a place first, and no node needs the right to overwrite. |
+//! | A keeper that deletes a file has first named the copy that it checked, in a folder that only it can write. | No liar can hide that copy from a keeper on a new disk. |
 //! | Whatever is read is checked by hash, and failing that, other copies are tried. | A wrong or missing object is a gap, and says nothing about any node. |
 //! | A keeper that lacks a file asks its peers first, and vouches only for blocks on its own disk. | No copy is deleted on the strength of an object that nobody has read. |
 //! | Only threads of their own wait for the store. | Recording and recent questions go on without it. |

@@ -17,8 +17,6 @@ use object_store::prefix::PrefixStore;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::{Builder, Runtime};
 
-/// A listing ends here, since a liar can add names without end.
-const MAX_LISTED: usize = 1 << 15;
 /// A request gets this long, and as long as its bytes take on a slow link.
 const PATIENCE: Duration = Duration::from_secs(4);
 const SLOW_LINK_BYTES_PER_MS: u64 = 500;
@@ -39,8 +37,10 @@ pub trait Objects: Send + Sync {
         version: &Version,
         range: Range<u64>,
     ) -> io::Result<(Bytes, Version)>;
-    /// The whole names of the objects under a folder, in no order. The list may be cut short.
-    fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+    /// The whole names of up to `most` objects under a folder, in no order.
+    fn list(&self, folder: &str, most: usize) -> io::Result<Vec<String>>;
+    /// The whole names of the folders right under one, in no order.
+    fn folders(&self, folder: &str) -> io::Result<Vec<String>>;
     fn delete(&self, name: &str) -> io::Result<()>;
 }
 
@@ -152,12 +152,18 @@ impl Objects for Real {
         })
     }
 
-    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+    fn list(&self, folder: &str, most: usize) -> io::Result<Vec<String>> {
         let folder = path(folder)?;
         self.wait(LISTING_PATIENCE, async {
             let names = self.store.list(Some(&folder)).map_ok(|it| it.location.to_string());
-            names.take(MAX_LISTED).try_collect().await
+            names.take(most).try_collect().await
         })
+    }
+
+    fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
+        let folder = path(folder)?;
+        let found = self.wait(LISTING_PATIENCE, self.store.list_with_delimiter(Some(&folder)))?;
+        Ok(found.common_prefixes.iter().map(Path::to_string).collect())
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
@@ -228,11 +234,15 @@ mod tests {
             objects.create("a/b", content.into()).unwrap();
         }
         assert_eq!(objects.read("a/b", &None, 1..100).unwrap().0, "irst");
-        assert_eq!(objects.list("a").unwrap(), ["a/b"]);
+        assert_eq!(objects.list("a", 9).unwrap(), ["a/b"]);
+        objects.create("a/c/d", "".into()).unwrap();
+        assert_eq!(objects.folders("a").unwrap(), ["a/c"]);
+        assert_eq!(objects.list("a", 1).unwrap().len(), 1);
+        objects.delete("a/c/d").unwrap();
         objects.delete("a/b").unwrap();
         assert_eq!(objects.read("a/b", &None, 0..1).unwrap_err().kind(), ErrorKind::NotFound);
         std::fs::remove_dir(&root).unwrap();
-        assert!(objects.list("a").is_err() && objects.create("a/b", "".into()).is_err());
+        assert!(objects.list("a", 9).is_err() && objects.create("a/b", "".into()).is_err());
         assert!(!root.exists());
     }
 }

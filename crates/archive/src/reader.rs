@@ -3,16 +3,19 @@
 //! A request to the store takes little longer for a few megabytes than for a page, and the pages of one question lie
 //! close together. So it reads whole *windows*, and keeps them for a few seconds.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use inquest_log::{Packed, PageId};
-use inquest_roster::Rosters;
+use inquest_roster::{NodeId, Rosters};
 use inquest_store::{
-    Archived, Catalog, Frame, LogStore, MAX_CATALOG_BYTES, Ranges, SEGMENT_BLOCKS, SignedBlock,
+    Archived, Catalog, Frame, LogStore, MAX_CATALOG_BYTES, Ranges, Receipt, SEGMENT_BLOCKS,
+    SignedBlock,
 };
+use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 
@@ -38,6 +41,8 @@ pub struct Reader {
     width: u64,
     windows: Arc<Cache<WindowId, Kept<Bytes>, WindowWeight>>,
     listings: Arc<Cache<String, Kept<Vec<FileCopy>>>>,
+    /// Of each log, the last block of which no copy had a page.
+    missed: Arc<Mutex<BTreeMap<NodeId, u64>>>,
 }
 
 type WindowId = (String, Version, Range<u64>);
@@ -67,6 +72,7 @@ impl Reader {
             width: WINDOW_BYTES,
             windows,
             listings: Arc::new(Cache::new(MAX_LISTINGS)),
+            missed: Arc::default(),
         }
     }
 
@@ -83,6 +89,14 @@ impl Reader {
         &self.archive
     }
 
+    pub(crate) fn rosters(&self) -> &Rosters {
+        &self.rosters
+    }
+
+    pub(crate) fn take_missed(&self, owner: NodeId) -> Option<u64> {
+        self.missed.lock().remove(&owner)
+    }
+
     /// Frees what is no longer kept.
     pub fn age(&self) {
         let now = Instant::now();
@@ -91,27 +105,26 @@ impl Reader {
     }
 
     /// Tries the block's frame in the copy that this keeper has checked, and then in the others.
-    fn find<T>(
+    pub(crate) fn find<T>(
         &self,
         store: &LogStore,
         number: u64,
         mut read: impl FnMut(Frame, Ranges) -> Option<T>,
     ) -> Option<T> {
         let (folder, file) = (LogFolder::of(store.owner(), &self.rosters), number / SEGMENT_BLOCKS);
-        let mut read_in = |copy: &FileCopy, frame, version: &dyn Fn(u64) -> Version| {
+        let mut read_in = |(Receipt { copy, versions, .. }, frame)| {
+            let copy = FileCopy { folder: folder.clone(), file, name: copy };
+            let version = |piece| versions.get(&piece).cloned();
             let window = |piece, range| self.window(copy.piece(piece), version(piece), range);
             read(frame, &|range| copy.frames(range, self.width, window))
         };
-        let checked =
-            store.read_stub(file, |catalog| catalog.frame(number)).and_then(|(receipt, frame)| {
-                let copy = FileCopy { folder: folder.clone(), file, name: receipt.copy };
-                read_in(&copy, frame, &|piece| receipt.versions.get(&piece).cloned())
-            });
-        checked.or_else(|| {
+        let checked = store.read_stub(file, |catalog| catalog.frame(number));
+        checked.and_then(&mut read_in).or_else(|| {
             let list = || FileCopy::listed(&self.archive, &folder, file).ok();
             self.cached(&self.listings, &folder.catalogs(file), list)?.iter().find_map(|copy| {
-                let catalog = self.window(copy.catalog(), None, 0..MAX_CATALOG_BYTES)?;
-                read_in(copy, Catalog(&|range| part_of(&catalog, range)).frame(number)?, &|_| None)
+                let stub = self.window(copy.catalog(), None, 0..MAX_CATALOG_BYTES)?;
+                let (receipt, catalog) = Receipt::split(&stub)?;
+                read_in((receipt, Catalog(&|range| part_of(&catalog, range)).frame(number)?))
             })
         })
     }
@@ -156,10 +169,10 @@ impl Archived for Reader {
         is_wanted: &dyn Fn() -> bool,
         is_it: &mut dyn FnMut(Packed) -> bool,
     ) {
-        if is_wanted() {
-            self.find(store, id.block, |frame, frames| {
-                is_it(frame.page(id.index, frames)?).then_some(())
-            });
+        let read =
+            |frame: Frame, frames: Ranges| is_it(frame.page(id.index, frames)?).then_some(());
+        if is_wanted() && self.find(store, id.block, read).is_none() {
+            self.missed.lock().insert(store.owner(), id.block);
         }
     }
 

@@ -10,7 +10,7 @@ use inquest_query::{AskError, Asker, resolve_at_node};
 use inquest_roster::NodeId;
 use inquest_rules::find_node;
 
-use crate::admin::{accept_for_gone_owner, accept_lost_end, goes_on};
+use crate::admin::{Retrieval, accept_for_gone_owner, accept_lost_end, goes_on};
 use crate::exit;
 
 /// Longer than a node takes to search for its data, and then to get the loss sealed.
@@ -28,6 +28,8 @@ pub struct Args {
     /// Give up all of the past, even if only the end of the log is lost
     #[arg(long)]
     whole_log: bool,
+    #[command(flatten)]
+    retrieval: Retrieval,
 }
 
 pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
@@ -35,6 +37,7 @@ pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> 
     let read = |cluster: &Cluster| Ok((find_node(cluster.roster(), &args.node)?, ()));
     let (node, ()) = resolve_at_node(&asker, &[&args.node], read).await?;
     let name = asker.cluster().roster().name(node);
+    args.retrieval.run(dir).await?;
     let awaited = match asker.cluster().roster().is_active(node) {
         true if args.whole_log => tell_node(&args, &asker, node, &name).await?,
         true => accept_keeping_the_past(&args, dir, &asker, (node, &name)).await?,

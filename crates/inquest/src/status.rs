@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use inquest_check::{FaultKind, save_evidence};
 use inquest_net::Dir;
 use inquest_query::screen::{fault_in_full, printable};
-use inquest_query::{Asker, Fleet, HorizonState, date_to_type};
+use inquest_query::{ArchiveStatus, Asker, Fleet, HorizonState, date_to_type};
 use inquest_roster::{Standing, Time};
 
 use crate::exit;
@@ -94,11 +94,6 @@ fn next_steps(fleet: &Fleet, liar: &str, is_saved: bool, has_led: bool) -> Strin
 }
 
 fn summary(fleet: &Fleet) -> String {
-    let names = |names: &[String]| match names.len() {
-        0 => "none".to_owned(),
-        1..=LISTED => names.join(", "),
-        all => format!("{} and {} more", names[..LISTED].join(", "), all - LISTED),
-    };
     let at_fault = |kind, in_doubt: &[String]| {
         let faults = fleet.faults.iter().filter(|fault| fault.kind == kind);
         let mut nodes: Vec<_> = faults.map(|fault| fault.node.clone()).collect();
@@ -187,8 +182,42 @@ fn summary(fleet: &Fleet) -> String {
         + &conflicts(fleet)
         + &short
         + &feeds
+        + &fleet.archive.as_ref().map(archive).unwrap_or_default()
         + &waiting.collect::<String>()
         + more
+}
+
+fn names(names: &[String]) -> String {
+    match names.len() {
+        0 => "none".to_owned(),
+        1..=LISTED => names.join(", "),
+        all => format!("{} and {} more", names[..LISTED].join(", "), all - LISTED),
+    }
+}
+
+fn archive(ArchiveStatus { url, failing, damaged_files, waiting_files }: &ArchiveStatus) -> String {
+    let listed = |nodes: &mut dyn Iterator<Item = &String>| names(&Vec::from_iter(nodes.cloned()));
+    let mut lines = Vec::new();
+    if let Some((node, why)) = failing.first_key_value() {
+        lines.push(format!("{url} fails for {}", listed(&mut failing.keys())));
+        lines.push(format!("{node} says: {}", printable(why)));
+    }
+    if !damaged_files.is_empty() {
+        let nodes = listed(&mut damaged_files.keys());
+        lines.push(format!(
+            "{url} gives no sound copy of some files to {nodes}; their logs say which"
+        ));
+    }
+    if lines.is_empty() {
+        lines.push(format!("{url} works"));
+    }
+    if !waiting_files.is_empty() {
+        lines.push(format!(
+            "files are still to go there from {}",
+            listed(&mut waiting_files.keys())
+        ));
+    }
+    format!("ARCHIVE {}\n", lines.join("\n        "))
 }
 
 fn conflicts(fleet: &Fleet) -> String {

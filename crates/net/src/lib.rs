@@ -31,7 +31,7 @@ pub use directory::Former;
 pub use mesh::{Handler, LONGEST_BACKOFF, Mesh};
 pub use offers::SHORT_OFFER_BYTES;
 pub use relay::{Announced, Host, Outcome, RELAY_PROTOCOL, Relay, Tunnel};
-pub use request::{Change, Holdings, Refusal, Request, Response, Status, Written};
+pub use request::{ArchiveReport, Change, Holdings, Refusal, Request, Response, Status, Written};
 pub use shifts::{Lead, Shift, ShiftKind, Shifts};
 pub use tls::keep_little_unsent;
 pub use wire::{Lane, MAX_MESSAGE_BYTES, Traffic};

@@ -131,6 +131,11 @@ pub enum Request {
     /// Gives [`Response::Sealing`] without `seen`, `started_with` and `shown`. Each has a quorum's signatures, which
     /// in a large fleet take 20 kB.
     BriefSealing,
+    /// Gives [`Response::Archive`].
+    Archive,
+    /// Has the node take back from the archive what is beyond its copies of others' logs. Repeat it with the
+    /// same number until that is over. Gives [`Response::Retrieved`].
+    Retrieve(u64),
 }
 
 impl Request {
@@ -173,6 +178,8 @@ impl Request {
             | Self::Conflicts
             | Self::NotaryFault
             | Self::Mark
+            | Self::Archive
+            | Self::Retrieve(_)
             | Self::Reserved0(_)
             | Self::Reserved7(_)
             | Self::Reserved8(_)
@@ -257,6 +264,20 @@ pub enum Response {
     /// None unless the node's disk has been empty or restored.
     Mark(Option<Mark>),
     FleetNotes(#[serde(with = "inquest_log::parcel")] Vec<Packed>),
+    Archive(ArchiveReport),
+    /// None while it goes on.
+    Retrieved(Option<Result<(), String>>),
+}
+
+/// A node's own word on how the archive does for it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveReport {
+    /// Why the store fails.
+    pub trouble: Option<String>,
+    /// Files that are due, and still on the disk.
+    pub waiting_files: u64,
+    /// Files of which the store gives no sound copy.
+    pub damaged_files: u64,
 }
 
 /// A node's own word on what is on its disk.

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use inquest_archive::{Anchor, Archive, Archivist, Duty, Objects, Outlook, Place, Reader};
 use inquest_check::Certified;
 use inquest_log::{Head, Packed, PageId};
+use inquest_net::ArchiveReport;
 use inquest_proto::copies::Wholeness;
 use inquest_proto::{Input, Message};
 use inquest_roster::{COPIES, NodeId};
@@ -30,6 +31,7 @@ const SEAL_EVERY: Duration = Duration::from_secs(10);
 const SILENT_MS: u64 = 20_000;
 /// How many calls wait for the store at once.
 const MAX_READERS: usize = 16;
+const MAX_TROUBLE_CHARS: usize = 300;
 
 /// Opens the store at a URL.
 pub type OpenArchive = Arc<dyn Fn(&str) -> io::Result<Arc<dyn Objects>> + Send + Sync>;
@@ -43,33 +45,65 @@ pub fn open_archive(url: &str) -> io::Result<Arc<dyn Objects>> {
 pub(crate) struct Archiving {
     reader: Mutex<Option<Reader>>,
     outlook: Mutex<Outlook>,
-    anchor_fails: AtomicBool,
+    anchor_trouble: Mutex<Option<String>>,
+    retrieval: Mutex<Retrieval>,
     readers: Arc<Semaphore>,
+}
+
+/// By the number that an operator's command has drawn.
+#[derive(Default)]
+struct Retrieval {
+    wanted: Option<u64>,
+    last: Option<(u64, Result<(), String>)>,
 }
 
 impl Default for Archiving {
     fn default() -> Self {
-        let (reader, outlook, anchor_fails) = Default::default();
-        Self { reader, outlook, anchor_fails, readers: Arc::new(Semaphore::new(MAX_READERS)) }
+        let (reader, outlook, anchor_trouble, retrieval) = Default::default();
+        let readers = Arc::new(Semaphore::new(MAX_READERS));
+        Self { reader, outlook, anchor_trouble, retrieval, readers }
     }
 }
 
 impl Archiving {
+    pub fn report(&self) -> ArchiveReport {
+        let Outlook { trouble, waiting_files, damaged_files, .. } = self.outlook.lock().clone();
+        let hangs = self.reader.lock().as_ref().is_some_and(|it| it.archive().hangs());
+        let trouble = trouble.or(self.anchor_trouble.lock().clone());
+        ArchiveReport {
+            trouble: trouble.or(hangs.then(|| "it does not answer".into())).map(|it| brief(&it)),
+            waiting_files: waiting_files as u64,
+            damaged_files: damaged_files as u64,
+        }
+    }
+
+    /// See [`Request::Retrieve`](inquest_net::Request::Retrieve).
+    pub fn retrieve(&self, number: u64) -> Option<Result<(), String>> {
+        if self.reader.lock().is_none() {
+            return Some(Err("its roster names no archive; run `inquest roster push`".into()));
+        }
+        let Retrieval { wanted, last } = &mut *self.retrieval.lock();
+        let outcome = last.clone().filter(|it| it.0 == number).map(|it| it.1);
+        if outcome.is_none() {
+            wanted.get_or_insert(number);
+        }
+        outcome
+    }
+
     pub fn measure(&self, page: &mut Page) {
         let Some(reader) = self.reader.lock().clone() else { return };
-        let (outlook, archive) = (self.outlook.lock().clone(), reader.archive());
-        let is_up =
-            outlook.trouble.is_none() && !archive.hangs() && !self.anchor_fails.load(Relaxed);
+        let (report, archive) = (self.report(), reader.archive());
+        let is_up = report.trouble.is_none();
         page.add("archive_up", "1 if the archive takes and gives what it should", u8::from(is_up));
         page.add(
             "archive_waiting_files",
             "Files that are due, and still on this disk",
-            outlook.waiting_files,
+            report.waiting_files,
         );
         page.add(
             "archive_damaged_files",
             "Archived files with no sound copy",
-            outlook.damaged_files,
+            report.damaged_files,
         );
         let traffic = &archive.traffic;
         page.add(
@@ -142,6 +176,7 @@ fn keep_archiving(handler: &RequestHandler, reader: Reader, goes_on: &dyn Fn() -
     while goes_on() {
         let mut has_more = false;
         for store in handler.shelf.logs().iter().take_while(|_| goes_on()) {
+            retrieve_if_wanted(handler, &archivist);
             has_more |= tend(handler, &mut archivist, store);
             let outlook = archivist.outlook();
             let before = std::mem::replace(&mut *board.archiving.outlook.lock(), outlook.clone());
@@ -171,7 +206,9 @@ fn keep_anchoring(handler: &RequestHandler, reader: Reader, goes_on: &dyn Fn() -
     while goes_on() {
         let seen = board.seen.lock().clone();
         let outcome = anchor.tend(seen.as_ref(), handler.cluster().rosters());
-        let had_failed = board.archiving.anchor_fails.swap(outcome.is_err(), Relaxed);
+        let trouble = outcome.as_ref().err().map(io::Error::to_string);
+        let had_failed =
+            std::mem::replace(&mut *board.archiving.anchor_trouble.lock(), trouble).is_some();
         match outcome {
             Ok(Some(saved)) => {
                 let message = Message::Seal(inquest_seal::Message::Seen(Some(saved)));
@@ -184,6 +221,28 @@ fn keep_anchoring(handler: &RequestHandler, reader: Reader, goes_on: &dyn Fn() -
         }
         thread::sleep(REST);
     }
+}
+
+/// Its own log is left alone, since no thief must be able to put a block there. Its witnesses give it that.
+fn retrieve_if_wanted(handler: &RequestHandler, archivist: &Archivist) {
+    let (me, retrieval) = (handler.board.me, &handler.board.archiving.retrieval);
+    let Some(number) = retrieval.lock().wanted else { return };
+    let cluster = handler.cluster();
+    let is_witnessed = |&owner: &NodeId| {
+        cluster.rosters().duties().witness_line(owner).take(COPIES).any(|it| it == me)
+    };
+    let mut outcome = Ok(());
+    for owner in cluster.roster().members().map(|it| it.0).filter(is_witnessed) {
+        let store = handler.shelf.log(owner);
+        outcome = outcome.and(store.and_then(|it| archivist.retrieve(&it, cluster.rosters())));
+    }
+    let last = Some((number, outcome.map_err(|it| brief(&it.to_string()))));
+    *retrieval.lock() = Retrieval { wanted: None, last };
+}
+
+/// The rest of a store's complaint may repeat the request, with its token.
+fn brief(trouble: &str) -> String {
+    trouble.split("<Message>").next().unwrap_or_default().chars().take(MAX_TROUBLE_CHARS).collect()
 }
 
 fn tend(handler: &RequestHandler, archivist: &mut Archivist, store: &LogStore) -> bool {

@@ -185,6 +185,8 @@ impl RequestHandler {
                 };
                 invalid(reason.to_string())
             }
+            Request::Archive => Response::Archive(board.archiving.report()),
+            Request::Retrieve(number) => Response::Retrieved(board.archiving.retrieve(*number)),
             Request::NewestFormat => Response::NewestFormat(Format::LATEST as u32),
             Request::Reserved0(never)
             | Request::Reserved7(never)

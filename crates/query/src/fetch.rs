@@ -159,9 +159,8 @@ impl Fetcher {
             };
             if !job.is_done() && !advanced {
                 debug!(log = job.node().0, is_a_guess = job.is_only_a_guess(), "gave up");
-                let reason = "neither it nor its witnesses served its log".to_owned();
                 let size = Size::Pages(job.page_count());
-                job = self.lane.run(size, job, move |job| job.give_up(reason)).await.0;
+                job = self.lane.run(size, job, Job::give_up).await.0;
             }
         }
         job

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use crate::rollbacks::{Testimony, skipped_at};
-use crate::{AskError, Asker};
+use crate::{ArchiveStatus, AskError, Asker};
 
 /// How many notaries are asked for evidence. Liars are under a third of them.
 const ASKED: usize = 10;
@@ -64,6 +64,8 @@ pub struct Fleet {
     /// The feeds that have stopped, or are behind.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lapsed_feeds: Vec<crate::LapsedFeed>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<ArchiveStatus>,
     /// Whether enough notaries replied for one to be correct. If not, more faults may be proven.
     pub faults_complete: bool,
     /// One for each node and kind of fault, under the key that the node has now.
@@ -234,6 +236,7 @@ impl Asker {
             short_of_copies: short.into_iter().map(|node| roster.name(node)).collect(),
             skewed: skewed.map(|(&node, _)| roster.name(node)).collect(),
             lapsed_feeds,
+            archive: ArchiveStatus::of(cluster.rosters(), &reports),
             faults_complete,
             faults,
             lost,

@@ -3,6 +3,7 @@
 //! An [`Asker`] fetches what `inquest_check` requests, from many nodes at once. Nothing here
 //! decides what is true.
 
+mod archive;
 mod asker;
 mod audit;
 mod budget;
@@ -45,6 +46,7 @@ mod unserved;
 mod walking;
 mod when;
 
+pub use archive::ArchiveStatus;
 pub use asker::{AskError, Asker, save_answer};
 pub use audit::Audit;
 pub use cache::Shared as SharedCache;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use inquest_net::{CallError, Refusal, Request, Response};
+use inquest_net::{ArchiveReport, CallError, Refusal, Request, Response};
 use inquest_roster::{NodeId, Time};
 use inquest_seal::{Halt, Sealing};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -32,6 +32,7 @@ pub(crate) struct OwnReport {
     pub obstacle: Option<String>,
     /// Why it cannot vote, if it is a notary.
     pub notary_fault: Option<String>,
+    pub archive: ArchiveReport,
 }
 
 impl Asker {
@@ -91,11 +92,12 @@ impl Asker {
     async fn own_report(&self, node: NodeId) -> Option<(NodeId, OwnReport)> {
         let asked = Time::now();
         let status = async { (self.client().call(node, &Request::Status).await, Time::now()) };
-        let ((status, replied), sealing, obstacle, notary_fault) = tokio::join!(
+        let ((status, replied), sealing, obstacle, notary_fault, archive) = tokio::join!(
             status,
             brief_sealing_at(self.client(), node),
             self.obstacle(node),
-            self.notary_fault(node)
+            self.notary_fault(node),
+            self.archive_report(node)
         );
         let Ok(Response::Status(status)) = status else { return None };
         let nearest = status.clock.max(asked).min(replied);
@@ -109,6 +111,7 @@ impl Asker {
                 sealing: sealing.unwrap_or_default(),
                 obstacle,
                 notary_fault,
+                archive: archive.unwrap_or_default(),
             },
         ))
     }
@@ -126,6 +129,13 @@ impl Asker {
         let reply = self.client().call(node, &Request::NotaryFault).await;
         let Ok(Response::NotaryFault(why)) = reply else { return None };
         Some(brief(&why?))
+    }
+
+    async fn archive_report(&self, node: NodeId) -> Option<ArchiveReport> {
+        self.cluster().rosters().archive()?;
+        let reply = self.client().call(node, &Request::Archive).await;
+        let Ok(Response::Archive(report)) = reply else { return None };
+        Some(ArchiveReport { trouble: report.trouble.as_deref().map(brief), ..report })
     }
 }
 

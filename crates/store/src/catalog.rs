@@ -27,6 +27,8 @@ const MAX_FORKS_BYTES: u64 = 8 << 10;
 pub const MAX_CATALOG_BYTES: u64 = 1 << 20;
 /// No larger block is ever sealed.
 const MAX_FRAME_BYTES: u64 = 256 << 20;
+/// With the rest of what a frame has beside its pages and their offsets.
+const MAX_LABEL_BYTES: usize = 1 << 10;
 const FIRST_FORK: u32 = 2;
 
 /// Gives exactly these bytes of something, or nothing.
@@ -74,9 +76,12 @@ pub struct Frame {
 }
 
 impl Frame {
-    /// Checked only against its checksum.
+    /// Checked only against its checksum, and for bytes that belong to no page.
     pub fn block(&self, frames: Ranges) -> Option<SignedBlock> {
-        decode_frame(&frames(self.place.clone())?, self.number)
+        let bytes = frames(self.place.clone())?;
+        decode_frame(&bytes, self.number).filter(|block| {
+            bytes.len() <= block.packed_bytes() + 4 * block.pages.len() + MAX_LABEL_BYTES
+        })
     }
 
     /// Unchecked.

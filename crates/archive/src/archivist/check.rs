@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inquest_log::{Head, Page, PageRef, PageSet, Pages, Read};
+use inquest_log::{Head, Packed, Page, PageRef, PageSet, Pages, Read};
 use inquest_store::{
     Catalog, Label, MAX_CATALOG_BYTES, Receipt, SEGMENT_BLOCKS, SignedBlock, Slots,
 };
@@ -23,12 +23,15 @@ pub(super) struct Passed {
     pub catalog: Bytes,
     /// Whether the copy can stand in for every block of the keeper's own file.
     pub has_all: bool,
+    /// Whether the catalog is in the keeper's own name.
+    pub is_own: bool,
 }
 
 /// A copy that is being read, past every cache.
 struct Reading<'a> {
     job: &'a Job<'a>,
-    copy: &'a FileCopy,
+    pieces: FileCopy,
+    is_own: bool,
     catalog: Bytes,
     /// The catalog's own.
     forks: PageSet,
@@ -40,7 +43,7 @@ struct Reading<'a> {
 struct Fetched {
     /// The piece and offset of the last window, and its bytes.
     window: Option<(u64, u64, Bytes)>,
-    /// Of each piece, as it was first read. An uploader that overwrites it then changes nothing.
+    /// Of each piece, as the receipt has it or as it was first read. An uploader that overwrites it then changes nothing.
     versions: BTreeMap<u64, String>,
     error: Option<io::Error>,
 }
@@ -75,6 +78,9 @@ impl Job<'_> {
                 continue;
             }
             let Some(block) = reading.proven(number, anchor, &pages)? else { return Ok(None) };
+            if !reading.is_own && block.pages.iter().any(is_padded) {
+                return Ok(None);
+            }
             // A damaged label leaves only the place to go by.
             match is_own.then(|| self.store.label(number)).flatten() {
                 Some(label) if label == block.label => {}
@@ -97,7 +103,7 @@ impl Job<'_> {
         let Some(reading) = Reading::open(self, copy, NARROW_WINDOW_BYTES)? else {
             return Ok(None);
         };
-        let Some(last) = blocks_of(copy).rfind(|&it| reading.lists(it)) else { return Ok(None) };
+        let Some(last) = reading.last() else { return Ok(None) };
         let pages = self.reaching.in_passing();
         if let Some(wanted) = wanted.filter(|&it| it != last)
             && reading.proven(wanted, anchor, &pages)?.is_none()
@@ -106,14 +112,26 @@ impl Job<'_> {
         }
         Ok(reading.proven(last, anchor, &pages)?.map(|block| reading.passed(*block.head(), false)))
     }
+
+    /// The last block of a copy, if the log's owner has signed it.
+    pub(super) fn last_signed(&self, copy: &FileCopy) -> io::Result<Option<SignedBlock>> {
+        let reading = Reading::open(self, copy, NARROW_WINDOW_BYTES)?;
+        let block = reading.and_then(|it| Some(it.block(it.last()?))).transpose()?.flatten();
+        Ok(block.filter(|it| self.is_signed(it)))
+    }
+
+    pub(super) fn is_signed(&self, block: &SignedBlock) -> bool {
+        block.is_signed_by(self.rosters, self.store.owner()) && block.outline().is_some()
+    }
 }
 
 impl<'a> Reading<'a> {
-    fn open(job: &'a Job, copy: &'a FileCopy, width: u64) -> io::Result<Option<Self>> {
-        let catalog = match job.archive.read(&copy.catalog(), &None, 0..MAX_CATALOG_BYTES) {
+    fn open(job: &'a Job, copy: &FileCopy, width: u64) -> io::Result<Option<Self>> {
+        let stub = match job.archive.read(&copy.catalog(), &None, 0..MAX_CATALOG_BYTES) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             found => found?.0,
         };
+        let Some((receipt, catalog)) = Receipt::split(&stub) else { return Ok(None) };
         let forks_of = |number| Catalog(&|range| part_of(&catalog, range)).forks(number);
         // Entries may overlap, and a file has about one fork for each block.
         let forks = blocks_of(copy)
@@ -121,11 +139,27 @@ impl<'a> Reading<'a> {
             .flatten()
             .take(2 * SEGMENT_BLOCKS as usize)
             .collect();
-        Ok(Some(Self { job, copy, catalog, forks, width, fetched: RefCell::default() }))
+        let (pieces, is_own) = (copy.named(&receipt.copy), copy.is_by(job.me, job.rosters));
+        let fetched = Fetched { versions: receipt.versions, ..Fetched::default() }.into();
+        Ok(Some(Self { job, pieces, is_own, catalog, forks, width, fetched }))
     }
 
     fn lists(&self, number: u64) -> bool {
         Catalog(&|range| part_of(&self.catalog, range)).frame(number).is_some()
+    }
+
+    /// The last block that the catalog lists.
+    fn last(&self) -> Option<u64> {
+        blocks_of(&self.pieces).rfind(|&it| self.lists(it))
+    }
+
+    /// Checked only against its checksum.
+    fn block(&self, number: u64) -> io::Result<Option<SignedBlock>> {
+        let catalog = Catalog(&|range| part_of(&self.catalog, range));
+        let frames =
+            |range| self.pieces.frames(range, self.width, |piece, range| self.window(piece, range));
+        let block = catalog.frame(number).and_then(|frame| frame.block(&frames));
+        self.fetched.borrow_mut().error.take().map_or(Ok(block), Err)
     }
 
     /// None if the block is missing or wrong, or the catalog has other forks for it.
@@ -136,13 +170,7 @@ impl<'a> Reading<'a> {
         pages: &dyn Pages,
     ) -> io::Result<Option<SignedBlock>> {
         let catalog = Catalog(&|range| part_of(&self.catalog, range));
-        let frames =
-            |range| self.copy.frames(range, self.width, |piece, range| self.window(piece, range));
-        let block = catalog.frame(number).and_then(|frame| frame.block(&frames));
-        if let Some(error) = self.fetched.borrow_mut().error.take() {
-            return Err(error);
-        }
-        Ok(block.filter(|block| {
+        Ok(self.block(number)?.filter(|block| {
             catalog.forks(number).is_some_and(|forks| forks == block.forks())
                 && is_proven(block, anchor, &Either(&self.forks, pages))
         }))
@@ -151,7 +179,7 @@ impl<'a> Reading<'a> {
     fn window(&self, piece: u64, range: Range<u64>) -> Option<Bytes> {
         let Fetched { window, versions, error } = &mut *self.fetched.borrow_mut();
         if window.as_ref().is_none_or(|it| (it.0, it.1) != (piece, range.start)) {
-            let (name, start) = (self.copy.piece(piece), range.start);
+            let (name, start) = (self.pieces.piece(piece), range.start);
             let read = paced(|| {
                 let found = self.job.archive.read(&name, &versions.get(&piece).cloned(), range)?;
                 let length = found.0.len();
@@ -167,9 +195,16 @@ impl<'a> Reading<'a> {
     }
 
     fn passed(self, last: Head, has_all: bool) -> Passed {
-        let (copy, versions) = (self.copy.name.clone(), self.fetched.into_inner().versions);
-        Passed { receipt: Receipt { copy, versions, last }, catalog: self.catalog, has_all }
+        let Self { pieces, is_own, catalog, fetched, .. } = self;
+        let receipt = Receipt { copy: pieces.name, versions: fetched.into_inner().versions, last };
+        Passed { receipt, catalog, has_all, is_own }
     }
+}
+
+/// Whether a compressed page is no smaller than its content. A liar could so make a copy that has every
+/// hash right, and takes hours to check and too long to read for any question.
+fn is_padded(page: &Packed) -> bool {
+    page.bytes.first() != Some(&0) && page.content_bytes() == page.bytes.len()
 }
 
 fn blocks_of(copy: &FileCopy) -> Range<u64> {

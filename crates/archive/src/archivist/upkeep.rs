@@ -66,11 +66,13 @@ impl Upkeep {
         is_current: bool,
         has_failed: bool,
     ) -> io::Result<()> {
+        let missed = job.reader.take_missed(job.store.owner());
         if has_failed
+            || missed.is_some()
             || job.archive.hangs()
             || self.next_spot_check.is_none_or(|due| due <= job.now)
         {
-            self.spot_check(job)?;
+            self.spot_check(job, missed)?;
             let pause = if self.damaged.is_empty() { SPOT_CHECK_EVERY } else { RECHECK_EVERY };
             self.next_spot_check = Some(job.now + pause);
         }
@@ -116,7 +118,7 @@ impl Upkeep {
             Some(unlisted) => unlisted,
             None if !kept.clone().any(|it| is_unlisted(&it)) => self.unlisted.insert(Vec::new()),
             None => {
-                let names = job.archive.list(&job.folder.parts()[0])?;
+                let names = job.archive.list_part(&job.folder.parts()[0])?;
                 let files = BTreeSet::from_iter(names.iter().filter_map(|name| file_in(name)));
                 self.unlisted.insert(files.into_iter().filter(is_unlisted).collect())
             }
@@ -131,8 +133,9 @@ impl Upkeep {
         Ok(!unlisted.is_empty())
     }
 
-    /// Reads one archived block as a question would, and one that could not be had before.
-    fn spot_check(&mut self, job: &Job) -> io::Result<()> {
+    /// Reads one archived block as a question would, and one that could not be had before. The first is
+    /// drawn, unless a question has `missed` one.
+    fn spot_check(&mut self, job: &Job, missed: Option<u64>) -> io::Result<()> {
         let (rng, stubs) = (&mut rand::rng(), job.store.stubs());
         // Another keeper may have let a file expire that this one has yet to.
         let age_ms = expiry_ms(&job.rosters.latest().timing);
@@ -141,6 +144,7 @@ impl Upkeep {
         self.damaged.retain(|number| is_kept(&(number / SEGMENT_BLOCKS)));
         let file = stubs.keys().copied().filter(is_kept).choose(rng);
         let drawn = file.map(|file| file * SEGMENT_BLOCKS + rand::random_range(0..SEGMENT_BLOCKS));
+        let drawn = missed.filter(|it| is_kept(&(it / SEGMENT_BLOCKS))).or(drawn);
         let is_listed = |&it: &u64| {
             job.store.read_stub(it / SEGMENT_BLOCKS, |catalog| catalog.frame(it)).is_some()
         };
@@ -199,7 +203,7 @@ impl Upkeep {
 }
 
 /// Keeps a stub for the first copy of the file that passes a spot check. Whether there was one.
-fn adopt(job: &Job, anchor: &Head, file: u64, wanted: Option<u64>) -> io::Result<bool> {
+pub(super) fn adopt(job: &Job, anchor: &Head, file: u64, wanted: Option<u64>) -> io::Result<bool> {
     let mut outcome = Ok(false);
     for copy in FileCopy::listed(job.archive, &job.folder, file)? {
         match job.spot_check(&copy, anchor, wanted) {
@@ -216,7 +220,7 @@ fn adopt(job: &Job, anchor: &Head, file: u64, wanted: Option<u64>) -> io::Result
 
 fn delete_before(job: &Job, first_kept: u64) -> io::Result<()> {
     for part in job.folder.parts() {
-        let names = job.archive.list(&part)?;
+        let names = job.archive.list_part(&part)?;
         let mut old = names.iter().filter(|name| file_in(name).is_some_and(|it| it < first_kept));
         old.try_for_each(|name| job.archive.delete(&format!("{part}/{name}")))?;
     }

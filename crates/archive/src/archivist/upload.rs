@@ -4,8 +4,9 @@ use std::io;
 
 use bytes::Bytes;
 use inquest_log::Head;
-use inquest_store::{CatalogWriter, Slots};
+use inquest_store::{CatalogWriter, MAX_CATALOG_BYTES, Receipt, Slots};
 
+use super::check::Passed;
 use super::{Job, paced};
 use crate::copy::{FileCopy, PIECE_BYTES};
 
@@ -18,12 +19,8 @@ pub(super) struct Upload {
 
 impl Upload {
     pub fn new(job: &Job, file: u64) -> Self {
-        let name = format!("{}/{:032x}", job.rosters.latest().name(job.me), rand::random::<u128>());
-        Self {
-            copy: FileCopy { folder: job.folder.clone(), file, name },
-            pieces: 0,
-            is_finished: false,
-        }
+        let copy = FileCopy::fresh(&job.folder, file, job.me, job.rosters);
+        Self { copy, pieces: 0, is_finished: false }
     }
 
     pub fn finished(&self) -> Option<&FileCopy> {
@@ -34,7 +31,9 @@ impl Upload {
     pub fn go_on(&mut self, job: &Job, anchor: &Head, slots: &Slots) -> io::Result<()> {
         let (mut catalog, mut frames, mut piece) = (CatalogWriter::default(), Vec::new(), 0);
         let provable = slots.blocks().filter(|&number| job.provable(number, anchor).is_some());
+        let mut last = Head::EMPTY;
         for block in provable.filter_map(|number| job.store.block(number)) {
+            last = *block.head();
             catalog.push(&block, &mut frames)?;
             if frames.len() as u64 >= PIECE_BYTES {
                 let mut rest = Bytes::from(std::mem::take(&mut frames));
@@ -48,7 +47,8 @@ impl Upload {
         if !frames.is_empty() {
             self.send(job, piece, frames.into())?;
         }
-        job.archive.create(&self.copy.catalog(), catalog.finish())?;
+        let receipt = Receipt { copy: self.copy.name.clone(), versions: Default::default(), last };
+        job.archive.create(&self.copy.catalog(), receipt.before(&catalog.finish()))?;
         self.is_finished = true;
         Ok(())
     }
@@ -60,5 +60,16 @@ impl Upload {
             self.pieces += 1;
         }
         Ok(())
+    }
+}
+
+/// Adds the catalog of a copy that has passed in this keeper's own name, and reads that back.
+pub(super) fn vouch(job: &Job, file: u64, passed: &Passed) -> io::Result<()> {
+    let name = FileCopy::fresh(&job.folder, file, job.me, job.rosters).catalog();
+    let stub = passed.receipt.before(&passed.catalog);
+    job.archive.create(&name, stub.clone())?;
+    match job.archive.read(&name, &None, 0..MAX_CATALOG_BYTES)?.0 == stub {
+        true => Ok(()),
+        false => Err(io::Error::other("a catalog did not read back")),
     }
 }

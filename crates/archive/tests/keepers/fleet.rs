@@ -8,9 +8,9 @@ use inquest_archive::{Archive, Archivist, Duty, Objects, Reader, SEGMENT_BLOCKS,
 use inquest_check::Cluster;
 use inquest_log::{Entry, Head, Log, Packer, Record};
 use inquest_roster::{
-    Incarnation, Member, NodeId, Roster, Rosters, SecretKey, Signed, Standing, Time, Timing,
+    Incarnation, Member, NodeId, Roster, Rosters, SecretKey, Signer, Standing, Time, Timing,
 };
-use inquest_store::{CatalogWriter, Label, LogStore, MemoryDisk, Shelf, SignedBlock};
+use inquest_store::{CatalogWriter, Label, LogStore, MemoryDisk, Receipt, Shelf, SignedBlock};
 
 use crate::store::Store;
 
@@ -39,7 +39,7 @@ pub static ROSTERS: LazyLock<Rosters> = LazyLock::new(|| {
 /// One a second. Those from `fork` on are of another history.
 pub fn blocks(fork: u64) -> Vec<SignedBlock> {
     let mut packer = Packer::new().with_snapshot_floor(4);
-    let signature = SecretKey::from_seed([1; 32]).sign(&[]);
+    let key = SecretKey::from_seed([1; 32]);
     let block = |number: u64| {
         let (previous, time) = (packer.head(), Time(1_000 * (number + 1)));
         if number.is_multiple_of(16) {
@@ -48,8 +48,7 @@ pub fn blocks(fork: u64) -> Vec<SignedBlock> {
         }
         let incarnation = Incarnation([u8::from(number >= fork); 8]);
         let block = packer.close(time, incarnation, 0);
-        let head =
-            Signed { signer: OWNER, roster_version: 0, incarnation, body: block.head, signature };
+        let head = Signer::new(key.clone(), &ROSTERS, OWNER, incarnation).sign(block.head);
         SignedBlock { label: Label { head, previous }, pages: block.pages }
     };
     (0..LENGTH).map(block).collect()
@@ -67,6 +66,8 @@ pub struct Keeper {
     pub disk: MemoryDisk,
     pub log: LogStore,
     pub archivist: Archivist,
+    /// It shares its cache with the archivist.
+    pub reader: Reader,
     objects: Arc<Store>,
     pub sealed: Head,
 }
@@ -82,14 +83,9 @@ impl Keeper {
         shelf.set_cluster(Arc::new(Cluster::new(ROSTERS.clone()).unwrap()));
         let (log, me, sealed) =
             (shelf.log(OWNER).unwrap(), NodeId(me), *BLOCKS[LENGTH as usize - 1].head());
-        Self {
-            me,
-            disk,
-            log,
-            archivist: Archivist::new(me, reader(objects)),
-            objects: objects.clone(),
-            sealed,
-        }
+        let reader = reader(objects);
+        let archivist = Archivist::new(me, reader.clone());
+        Self { me, disk, log, archivist, reader, objects: objects.clone(), sealed }
     }
 
     pub fn lose_power(self) -> Self {
@@ -107,6 +103,10 @@ impl Keeper {
     /// As a question reads it, with nothing cached.
     pub fn reaching(&self) -> LogStore {
         self.log.reaching(Some(Arc::new(reader(&self.objects))))
+    }
+
+    pub fn retrieve(&self) -> std::io::Result<()> {
+        Archivist::new(self.me, reader(&self.objects)).retrieve(&self.log, &ROSTERS)
     }
 
     pub fn has_moved_all(&self) -> bool {
@@ -172,13 +172,16 @@ pub fn slice(numbers: Range<u64>) -> Vec<SignedBlock> {
     BLOCKS[numbers.start as usize..numbers.end as usize].to_vec()
 }
 
-/// Uploads `blocks` as a copy of the first file by `r-0`, as a liar could. Gives the names of its catalog and piece.
+/// Uploads `blocks` as a copy of their file by `r-0`, as a liar could. Gives the names of its catalog and piece.
 pub fn upload(objects: &Store, nonce: &str, blocks: &[SignedBlock]) -> [String; 2] {
+    let file = blocks.first().map_or(0, |it| it.number() / FILE);
     let (mut catalog, mut frames) = (CatalogWriter::default(), Vec::new());
     blocks.iter().for_each(|block| catalog.push(block, &mut frames).unwrap());
-    let name = |part| format!("{}/r-0/{part}/00000000/r-0/{nonce}", cluster_folder(&ROSTERS));
+    let name = |part| format!("{}/r-0/{part}/{file:08}/r-0/{nonce}", cluster_folder(&ROSTERS));
     let names = [name("catalogs"), name("blocks") + ".0"];
-    objects.create(&names[0], catalog.finish()).unwrap();
+    let last = blocks.last().map_or(Head::EMPTY, |it| *it.head());
+    let receipt = Receipt { copy: format!("r-0/{nonce}"), versions: Default::default(), last };
+    objects.create(&names[0], receipt.before(&catalog.finish())).unwrap();
     objects.create(&names[1], frames.into()).unwrap();
     names
 }

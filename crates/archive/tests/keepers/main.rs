@@ -1,6 +1,7 @@
 //! Keepers beside lying uploaders, damaged objects, lost power and a store that fails at each step.
 
 mod fleet;
+mod retrieval;
 mod store;
 
 use std::sync::Arc;
@@ -32,7 +33,7 @@ fn each_file_is_uploaded_once_and_every_keeper_reads_all_of_it_after_a_restart()
     // The witnesses look first.
     keepers.reverse();
     Clock::new().move_all(&mut keepers);
-    assert_eq!((objects.names("catalogs").len(), objects.names("").len()), (2, 4));
+    assert_eq!((objects.names("catalogs").len(), objects.names("blocks").len()), (2 * 4, 2));
     for keeper in keepers.into_iter().map(Keeper::lose_power) {
         assert_eq!(keeper.log.floor(), 2 * FILE);
         assert!(keeper.log.is_complete_up_to(&keeper.sealed));
@@ -86,6 +87,30 @@ fn a_store_that_fails_in_any_way_at_any_step_loses_nothing() {
     });
 }
 
+#[test]
+fn a_witness_keeps_its_file_until_the_store_has_a_catalog_in_its_name() {
+    let (uploaded, _) = archived();
+    let with_fault = |fault: Option<(u64, Fault)>| {
+        let objects = Arc::<Store>::default();
+        objects.state().objects = uploaded.state().objects.clone();
+        objects.state().faults = fault.map(|(step, fault)| (step..step + 1, fault));
+        Clock::new().move_all(&mut keepers(1..2, &objects));
+        let steps = objects.state().requests;
+        objects.fail_from_now(None);
+        objects
+            .state()
+            .objects
+            .retain(|name, _| !name.contains("catalogs") || name.contains("/r-1/"));
+        wiped_and_refilled(&objects).assert_reads((0..2 * FILE).step_by(61));
+        steps
+    };
+    // A list, a catalog and a piece come before the two requests for its own catalog.
+    assert!(with_fault(None) >= 2 * 5);
+    for (step, fault) in itertools::iproduct!(3..5, Fault::ALL) {
+        with_fault(Some((step, fault)));
+    }
+}
+
 fn fail_once(step: u64, fault: Fault) {
     let objects = Arc::<Store>::default();
     objects.state().faults = Some((step..step + 1, fault));
@@ -131,6 +156,7 @@ fn no_lie_of_an_uploader_has_a_witness_delete_what_the_archive_lacks() {
         }),
         edited(&|it| it[1_600].label.head.body.events += 1),
         edited(&|it| it[1_600].label.head.roster_version += 1),
+        edited(&|it| pad(&mut it[1_600])),
         blocks(1_600)[..FILE as usize].to_vec(),
         Vec::new(),
     ];
@@ -152,6 +178,18 @@ fn no_lie_of_an_uploader_has_a_witness_delete_what_the_archive_lacks() {
     });
 }
 
+/// Packs a page anew, with every hash as before, behind a frame that zstd skips.
+fn pad(block: &mut inquest_store::SignedBlock) {
+    let page = block.pages.iter_mut().find(|it| it.bytes[0] == 0 && it.bytes.len() <= 128).unwrap();
+    let (content, skipped) = (&page.bytes[1..], 1u32 << 20);
+    let length = content.len() as u8;
+    let skip = [&[0x50, 0x2a, 0x4d, 0x18], &skipped.to_le_bytes(), &vec![0; skipped as usize][..]];
+    let raw = (u32::from(length) << 3 | 1).to_le_bytes();
+    let frame = [&[0x28, 0xb5, 0x2f, 0xfd, 0x20, length], &raw[..3], content];
+    page.bytes = [&[length], &skip.concat()[..], &frame.concat()].concat().into();
+    assert!(block.outline().is_some());
+}
+
 #[track_caller]
 fn assert_outlasts(name: &str, lie: impl FnOnce(&Store)) {
     let objects = Arc::default();
@@ -169,10 +207,44 @@ fn an_uploader_that_overwrites_or_deletes_its_copy_later_erases_nothing_in_a_sto
     let [catalog, piece] = upload(&objects, "a", &slice(0..FILE));
     let mut witness = keepers(1..2, &objects);
     Clock::new().move_all(&mut witness);
-    assert_eq!(objects.names("catalogs/00000000/").len(), 1);
+    assert_eq!(objects.names("blocks/00000000/").len(), 1);
     objects.state().objects.get_mut(&piece).unwrap().push(Some("junk".into()));
     objects.delete(&catalog).unwrap();
     witness[0].assert_reads(0..FILE);
+    wiped_and_refilled(&objects).assert_reads(0..FILE);
+}
+
+#[test]
+fn no_number_of_a_liars_objects_hides_the_true_copy_from_a_wiped_keeper() {
+    let objects = Arc::<Store>::default();
+    let [catalog, _] = upload(&objects, "true", &slice(0..FILE));
+    Clock::new().move_all(&mut keepers(1..2, &objects));
+    assert_eq!(objects.names("blocks/00000000/").len(), 1, "only the liar has uploaded it");
+    for nonce in 0..33_000 {
+        objects.create(&catalog.replace("true", &nonce.to_string()), "junk".into()).unwrap();
+    }
+    wiped_and_refilled(&objects).assert_reads(0..FILE);
+}
+
+/// Its peers have given it the last file, and lack the rest.
+fn wiped_and_refilled(objects: &Arc<Store>) -> Keeper {
+    let mut wiped = [Keeper::on(disk_with(&slice(2 * FILE..LENGTH)), 2, objects)];
+    let has_both =
+        |it: &Keeper| !it.log.is_lacking_in_archive(2 * FILE) && it.log.stubs().len() == 2;
+    assert!(Clock::new().run(&mut wiped, 100, has_both));
+    let [wiped] = wiped;
+    wiped
+}
+
+#[test]
+fn damage_that_a_question_meets_is_reported_at_once() {
+    let (objects, mut clock) = (Arc::<Store>::default(), Clock::new());
+    let mut owner = keepers(0..1, &objects);
+    clock.move_all(&mut owner);
+    objects.state().objects.retain(|name, _| !name.contains("blocks/00000001/"));
+    let reaching = owner[0].log.reaching(Some(Arc::new(owner[0].reader.clone())));
+    assert!(Log::new(&owner[0].sealed, &reaching.in_passing()).block(FILE + 2_000).is_err());
+    assert!(clock.run(&mut owner, 5, |it| it.archivist.outlook().damaged_files == 1));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use inquest_archive::{Objects, Version};
+use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,9 +129,17 @@ impl Objects for Store {
         })
     }
 
-    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        let names = self.names(&format!("{folder}/"));
+    fn list(&self, folder: &str, most: usize) -> io::Result<Vec<String>> {
+        let names = self.names(&format!("{folder}/")).into_iter().take(most).collect();
         self.request(|_, fault| Ok(if fault.is_some() { Vec::new() } else { names }))
+    }
+
+    fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
+        let parent = |name: &String| {
+            let (first, _) = name[folder.len() + 1..].split_once('/')?;
+            Some(format!("{folder}/{first}"))
+        };
+        Ok(self.list(folder, usize::MAX)?.iter().filter_map(parent).dedup().collect())
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {

@@ -10,6 +10,7 @@ mod node_list;
 mod racks;
 mod recover;
 mod retirements;
+mod retrieval;
 mod spread;
 mod step;
 mod survey;
@@ -26,6 +27,7 @@ use tracing_subscriber::fmt::MakeWriter;
 
 pub use self::recover::gone_owner::accept_for_gone_owner;
 pub use self::recover::lost_end::{accept_lost_end, goes_on};
+pub use self::retrieval::Retrieval;
 use self::survey::Survey;
 pub use self::upgrade::{Presence, upgrade};
 
@@ -107,7 +109,10 @@ pub fn run(command: Command, dir: &Dir, json: bool) -> Result<()> {
         Command::Restore(files) => restore(&files.read(dir)?)?,
         Command::Keygen { file, show } => keygen(file, show)?,
         Command::Roster(command) => block_on(roster(command, dir))?,
-        Command::Recover(recover) => block_on(recover.run(dir, json))?,
+        Command::Recover(recover) => block_on(async {
+            recover.retrieval.run(dir).await?;
+            recover.run(dir, json).await
+        })?,
     };
     crate::exit::print(&(if json { value.to_string() } else { text } + "\n"));
     Ok(())

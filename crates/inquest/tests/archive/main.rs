@@ -2,12 +2,12 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod losses;
 mod s3;
 
 use std::path::{Path, PathBuf};
 
 use common::{Cluster, eventually};
-use inquest_check::seal::Excerpt;
 use inquest_lab::cluster::{Blueprint, Lab, node_id};
 use inquest_lab::sim::Past;
 use inquest_lab::topology::Topology;
@@ -132,11 +132,24 @@ impl Fleet {
         });
     }
 
+    #[track_caller]
+    fn await_status(&self, words: &str) {
+        await_status(&self.cluster, words);
+    }
+
     /// No page stays in any cache.
     fn restart(&self) {
         self.cluster.run(&["lab", "down"]).ok();
         self.cluster.run(&["lab", "start", "--all"]).ok();
     }
+}
+
+#[track_caller]
+fn await_status(cluster: &Cluster, words: &str) {
+    eventually(|| {
+        let status = cluster.run(&["status"]);
+        status.stdout.contains(words).then_some(()).ok_or(status.to_string())
+    });
 }
 
 fn copy_folder(from: &Path, to: &Path) {
@@ -164,6 +177,7 @@ fn a_running_fleet_moves_its_history_to_a_folder_and_answers_as_before() {
         .run(&["roster", "archive", &format!("file://{}", folder.display()), "--hot", "5s"])
         .ok();
     NODES.iter().for_each(|node| fleet.await_said(node, "the archive fails"));
+    fleet.await_status("fails for r-0, r-1, r-2, r-3, r-4");
     fleet.await_health();
     assert_eq!(fleet.files(0).len(), 4 * NODES.len());
     std::fs::create_dir(&folder).unwrap();
@@ -200,6 +214,8 @@ fn a_running_fleet_moves_its_history_to_a_folder_and_answers_as_before() {
     fleet.await_health();
     let partial = fleet.ask(0).exits(3).answer();
     assert!(!partial.complete && partial.faults.is_empty() && cluster.faults().is_empty());
+    assert!(partial.missing.iter().any(|it| it.reason.contains("archive")), "{partial:?}");
+    fleet.await_status("gives no sound copy");
     pieces.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
     assert_eq!(fleet.digests(), before);
 
@@ -217,41 +233,4 @@ fn a_running_fleet_moves_its_history_to_a_folder_and_answers_as_before() {
         left.is_empty().then_some(()).ok_or(format!("{left:?} have not expired"))
     });
     fleet.await_health();
-}
-
-#[test]
-fn a_fleet_that_is_put_back_from_a_backup_without_a_mark_stops_before_it_seals() {
-    let cluster = Cluster::empty();
-    let [archive, nodes, backup] = ["archive", "nodes", "backup"].map(|it| cluster.dir().join(it));
-    cluster
-        .run(&["lab", "up", "--nodes", "5", "--archive", &format!("file://{}", archive.display())])
-        .ok();
-    let before = cluster.write("put", "r-1", "originate(10.1.0.0/16)");
-    cluster.run(&["lab", "down"]).ok();
-    copy_folder(&nodes, &backup);
-
-    // An ordinary cold start goes on.
-    cluster.run(&["lab", "start", "--all"]).ok();
-    let lost = cluster.write("put", "r-1", "originate(10.2.0.0/16)");
-    let height = cluster.ask(&["status"]).ok().json()["seal_height"].as_u64().unwrap();
-    eventually(|| {
-        let seals = files_under(&archive).into_iter().filter(|it| it.ends_with("last"));
-        let decode =
-            |path| inquest_roster::decode::<Excerpt>(&std::fs::read(path).unwrap()).unwrap();
-        let latest = seals.map(|path| decode(path).header.height).max();
-        (latest > Some(height + 2)).then_some(()).ok_or(format!("{latest:?}"))
-    });
-    cluster.run(&["lab", "down"]).ok();
-    std::fs::remove_dir_all(&nodes).unwrap();
-    copy_folder(&backup, &nodes);
-
-    cluster.run(&["lab", "start", "--all"]);
-    eventually(|| {
-        let status = cluster.run(&["status"]);
-        status.stdout.contains("RECOVER").then_some(()).ok_or(status.to_string())
-    });
-    cluster.run(&["recover", "--restored", &NODES.join(","), "--backup", &before, "--yes"]).ok();
-    eventually(|| cluster.run(&["put", "r-1", "originate(10.3.0.0/16)"]).tried());
-    let answer = cluster.ask(&["get", "r-1", "originate(_)", "--at", &lost]).exits(3).answer();
-    assert_eq!(answer.tuples, ["originate(10.1.0.0/16)"]);
 }

@@ -53,8 +53,12 @@ impl Objects for Distant {
         found
     }
 
-    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        self.wait(0).list(folder)
+    fn list(&self, folder: &str, most: usize) -> io::Result<Vec<String>> {
+        self.wait(0).list(folder, most)
+    }
+
+    fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.wait(0).folders(folder)
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {

@@ -82,6 +82,21 @@ impl Archiving {
     }
 }
 
+impl Receipt {
+    /// The content of a stub. The archive keeps catalogs in the same form.
+    pub fn before(&self, catalog: &[u8]) -> Bytes {
+        let receipt = encode(self);
+        [&(receipt.len() as u32).to_le_bytes()[..], &receipt, catalog].concat().into()
+    }
+
+    /// Gives the catalog too.
+    pub fn split(stub: &Bytes) -> Option<(Self, Bytes)> {
+        let (length, rest) = stub.split_first_chunk()?;
+        let (receipt, catalog) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        Some((decode(receipt).ok()?, stub.slice_ref(catalog)))
+    }
+}
+
 impl Slots {
     /// Damaged ones too.
     pub fn blocks(&self) -> impl Iterator<Item = u64> {
@@ -124,9 +139,7 @@ impl LogStore {
     pub fn keep_stub(&self, receipt: &Receipt, catalog: &[u8]) -> io::Result<()> {
         let (file, closed) =
             (receipt.last.blocks.saturating_sub(1) / SEGMENT_BLOCKS, receipt.last.closed);
-        let head = encode(receipt);
-        let content = [&(head.len() as u32).to_le_bytes()[..], &head, catalog].concat();
-        self.0.folder.save(&stub_name(file, closed), &content)?;
+        self.0.folder.save(&stub_name(file, closed), &receipt.before(catalog))?;
         let _writing = self.0.writing.lock();
         let former = {
             let archiving = &mut self.0.state.lock().archiving;

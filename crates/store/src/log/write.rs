@@ -15,6 +15,18 @@ impl LogStore {
     /// stored, and it is safe to try again.
     pub fn append(&self, block: &SignedBlock) -> io::Result<()> {
         let _writing = self.0.writing.lock();
+        self.make_tail(block)
+    }
+
+    /// The same for another thread than the log's writer. It does nothing once the `tail` has moved, and says
+    /// whether it has stored the block.
+    pub fn append_after(&self, tail: Option<Head>, block: &SignedBlock) -> io::Result<bool> {
+        let _writing = self.0.writing.lock();
+        let has_stood_still = self.head().map(|it| it.body) == tail;
+        if has_stood_still { self.make_tail(block).map(|()| true) } else { Ok(false) }
+    }
+
+    fn make_tail(&self, block: &SignedBlock) -> io::Result<()> {
         if let Some(first) = self.first_displaced(&block.label) {
             self.truncate(first)?;
         }

@@ -1,0 +1,119 @@
+//! Restores and lost disks, after the nodes have deleted what is archived.
+
+use std::path::{Path, PathBuf};
+
+use inquest_check::seal::Excerpt;
+
+use crate::common::{Cluster, eventually};
+use crate::{Fleet, NODES, await_status, copy_folder, files_under};
+
+impl Fleet {
+    /// With its nodes down again. Gives the archive's folder, and the digests from before.
+    fn archived() -> (Self, PathBuf, Vec<String>) {
+        let fleet = Self::with_past(2);
+        let (cluster, folder) = (&fleet.cluster, fleet.cluster.dir().join("archive"));
+        std::fs::create_dir(&folder).unwrap();
+        cluster.run(&["lab", "start", "--all"]).ok();
+        let (before, url) = (fleet.digests(), format!("file://{}", folder.display()));
+        cluster.run(&["roster", "archive", &url, "--hot", "5s"]).ok();
+        (0..2).for_each(|file| fleet.await_archived(file));
+        cluster.run(&["lab", "down"]).ok();
+        (fleet, folder, before)
+    }
+
+    /// The inputs from the start of the past still stand, and its questions have the same answers.
+    #[track_caller]
+    fn assert_has_its_past(&self, before: &[String]) {
+        eventually(|| self.cluster.run(&["put", "r-0", "originate(10.3.0.0/16)"]).tried());
+        let standing = ["originate(10.2.0.0/16)", "originate(10.3.0.0/16)"];
+        self.cluster.await_tuples("r-0", "originate(_)", &standing);
+        assert_eq!(self.digests(), before);
+        assert!(self.cluster.faults().iter().all(|it| it["kind"] != "lied"));
+    }
+}
+
+#[test]
+fn accept_loss_keeps_the_archived_part_of_a_log_that_no_disk_has() {
+    let (fleet, folder, before) = Fleet::archived();
+    let (cluster, away) = (&fleet.cluster, folder.with_extension("away"));
+    std::fs::remove_dir_all(cluster.data_path("r-0")).unwrap();
+    for copy in NODES.map(|it| cluster.data_path(it).join("logs/0")).iter().filter(|it| it.exists())
+    {
+        std::fs::remove_dir_all(copy).unwrap();
+    }
+    std::fs::rename(&folder, &away).unwrap();
+    cluster.run(&[&["lab", "start"], &NODES[1..]].concat());
+    cluster.run(&["lab", "start", "r-0"]);
+    fleet.await_status("its whole log");
+
+    let accept = ["accept-loss", "r-0", "--why", "a fire"];
+    assert!(cluster.run(&accept).exits(1).stderr.contains("--without-archive"));
+    std::fs::rename(&away, &folder).unwrap();
+    assert!(cluster.run(&accept).ok().stdout.contains("the end of its log"));
+    fleet.assert_has_its_past(&before);
+}
+
+#[test]
+fn a_fleet_that_has_lost_every_disk_recovers_what_the_archive_has() {
+    let (fleet, _, before) = Fleet::archived();
+    std::fs::remove_dir_all(fleet.cluster.dir().join("nodes")).unwrap();
+    fleet.cluster.run(&["lab", "start", "--all"]);
+    fleet.await_status("RECOVER");
+    fleet.cluster.run(&["recover", "--yes"]).ok();
+    fleet.assert_has_its_past(&before);
+}
+
+#[test]
+fn a_fleet_that_is_put_back_from_a_backup_without_a_mark_stops_before_it_seals() {
+    restore_without_a_mark(|cluster, _| _ = cluster.run(&["lab", "start", "--all"]));
+}
+
+#[test]
+fn such_a_fleet_records_while_the_store_is_down_and_stops_once_that_is_back() {
+    restore_without_a_mark(|cluster, (archive, lost_height)| {
+        let away = archive.with_extension("away");
+        std::fs::rename(archive, &away).unwrap();
+        cluster.run(&["lab", "start", "--all"]).ok();
+        // The second history grows longer than the first.
+        eventually(|| {
+            cluster.write("put", "r-2", "originate(10.4.0.0/16)");
+            let height = cluster.ask(&["status"]).ok().json()["seal_height"].as_u64().unwrap();
+            (height > lost_height + 10).then_some(()).ok_or(height.to_string())
+        });
+        std::fs::rename(away, archive).unwrap();
+    });
+}
+
+/// `start` is given the archive's folder, and the last height that was lost.
+fn restore_without_a_mark(start: impl FnOnce(&Cluster, (&Path, u64))) {
+    let cluster = Cluster::empty();
+    let [archive, nodes, backup] = ["archive", "nodes", "backup"].map(|it| cluster.dir().join(it));
+    cluster
+        .run(&["lab", "up", "--nodes", "5", "--archive", &format!("file://{}", archive.display())])
+        .ok();
+    let before = cluster.write("put", "r-1", "originate(10.1.0.0/16)");
+    cluster.run(&["lab", "down"]).ok();
+    copy_folder(&nodes, &backup);
+
+    // An ordinary cold start goes on.
+    cluster.run(&["lab", "start", "--all"]).ok();
+    let lost = cluster.write("put", "r-1", "originate(10.2.0.0/16)");
+    let height = cluster.ask(&["status"]).ok().json()["seal_height"].as_u64().unwrap();
+    let latest = || {
+        let seals = files_under(&archive).into_iter().filter(|it| it.ends_with("last"));
+        let decode =
+            |path| inquest_roster::decode::<Excerpt>(&std::fs::read(path).unwrap()).unwrap();
+        seals.map(|path| decode(path).header.height).max().unwrap_or(0)
+    };
+    eventually(|| (latest() > height + 2).then_some(()).ok_or(latest().to_string()));
+    cluster.run(&["lab", "down"]).ok();
+    std::fs::remove_dir_all(&nodes).unwrap();
+    copy_folder(&backup, &nodes);
+
+    start(&cluster, (&archive, latest()));
+    await_status(&cluster, "RECOVER");
+    cluster.run(&["recover", "--restored", &NODES.join(","), "--backup", &before, "--yes"]).ok();
+    eventually(|| cluster.run(&["put", "r-1", "originate(10.3.0.0/16)"]).tried());
+    let answer = cluster.ask(&["get", "r-1", "originate(_)", "--at", &lost]).exits(3).answer();
+    assert_eq!(answer.tuples, ["originate(10.1.0.0/16)"]);
+}
