@@ -35,6 +35,33 @@
 | `observed::sweep` 57510211, 57500284 | `why-late` dates a hold from the end that lasted, and not from an earlier one that was lifted. `why` has an untested bystander, a frozen copy. |
 | `why-not` about a route that a paused node has yet to take, staged on six nodes | The cause, the message that waits for that node, is true and tested. Its cure also reconnects the next hop, and that reset has no vertex. |
 
+## From a trial of the manual
+
+[That trial](runs/a-trial-of-the-manual.md) saw these on a build of 0.6.0 from before `fc73c0a0`. None has a test.
+
+**`why-late` has wrong waits, with exit 0 and no mark.** Run `lab up --nodes 4 --program` with these rules, and leave 6 s or more between steps. The standard rules' `deny` gives the right wait.
+
+```
+input offer(server: text -> weight: int).
+input drained(server: text).
+derived pick(-> server: text, weight: int) prefer min weight.
+rule choose: pick(Server, Weight) :- offer(Server, Weight), not drained(Server).
+```
+
+| steps at one node | `why-late … --from -5m` | true wait |
+|---|---|---|
+| Put `drained(a)` and `offer(b, 20)`. Put `offer(a, 10)`. Drop `drained(a)`. | `pick(a, _)` was held up for 13.1 s, from before `offer(a, 10)` existed. | 7 s |
+| Put `offer(a, 10)`, `offer(b, 20)` and `offer(c, 30)`. Put `drained(b)`. Put `offer(a, 90)`. Drop `drained(b)`. | `pick(b, _)` took "no time: nothing waited". | 7 s |
+
+Smaller ones:
+
+- `why-not` can give a far-fetched cure. Under the run's rules, only `dns1` had `serves(dns, 10)`, and `lb2` had no inputs. `why-not lb2 dns` named three inputs that would make `lb1` a server, and had no other cure. `balancer(lb2)` at `dns1` and `backend(dns1)` at `lb2` would do.
+- A trail says "as told by its peers" of a runner-up even if all candidates are local inputs. With a sentence like "{service} goes to {server}", it prints "runner-up to dns1", which reads as if dns1 had won.
+- After a late disk restored a dropped input, `history` ended that node's gap at the recovery. `get` ended it, rightly, a minute later, at the restored write.
+- With only `LOST` nodes, `status` ends with "`inquest faults` says what was false", and nodes log "proven fault".
+- With FRR 8.4.4, a neighbor's `shutdown` 11 s after a `network` edit was a `GUESS`, with both edits as untested causes. With no other edit for 25 s, it was tested.
+- `lab lie` has no kind that ends a lie, so a rebuilt lab node lies again under its new key.
+
 ## Read or seen once, and not attempted
 
 - Notes: no test covers the wait for busy notaries, the prefetch of a job's senders, or the bound on a file's compressed notes. With 6 of 7 notaries stopped, a `why-not` took 6 s, untraced.
