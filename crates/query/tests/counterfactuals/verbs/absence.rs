@@ -8,6 +8,11 @@ use crate::cures::Cures;
 use crate::facts::{Edit, Pattern, show};
 use crate::syntax::{Value, node_number};
 
+/// Only in a larger fleet may an answer leave nodes unsearched, and then it must say so.
+const SMALL_FLEET: usize = 16;
+pub(super) const UNSEARCHED_NODES: &str =
+    "only the nodes that links lead to were searched, so another may have the input";
+
 impl Hearing<'_> {
     pub fn why_not(&self) -> Ruling {
         let past = self.past;
@@ -174,7 +179,11 @@ impl Hearing<'_> {
             }),
             Some(Outcome::Unreachable) => change.is_some_and(|it| it.after.is_some()),
             Some(Outcome::NeverOriginated) => change.is_none(),
-            Some(Outcome::NotOriginated) => change.is_none() && !self.answer.limits.is_empty(),
+            Some(Outcome::NotOriginated) => {
+                change.is_none()
+                    && self.played.fleet_size() > SMALL_FLEET
+                    && self.answer.limits.iter().any(|it| it == UNSEARCHED_NODES)
+            }
             Some(Outcome::NotChosen) if change.is_none() => {
                 self.lacking(first).is_some_and(is_open) || self.was_allowed_in_time(first.vertex)
             }

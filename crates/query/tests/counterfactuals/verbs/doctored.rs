@@ -3,6 +3,7 @@
 use inquest_check::Answer;
 use inquest_check::answer::{Kind, Outcome, Vertex};
 
+use super::absence::UNSEARCHED_NODES;
 use super::judge;
 use crate::case::Case;
 use crate::play::Played;
@@ -170,8 +171,15 @@ fn a_choice_that_was_not_made_in_time_must_have_been_allowed_until_its_deadline(
 
 #[test]
 fn an_input_is_not_originated_only_where_a_limit_says_what_was_not_searched() {
-    let found = mistake(&["put r-0 flag2(a)", "why-not r-0 fact4(a)"], |_, answer, _| {
-        answer.outcome = Some(Outcome::NotOriginated);
-    });
-    assert_eq!(found, Some("has an outcome that does not fit its first cause"));
+    let with = |idle: &str, limit: Option<&str>| {
+        mistake(&[idle, "put r-0 flag2(a)", "why-not r-0 fact4(a)"], |_, answer, _| {
+            answer.outcome = Some(Outcome::NotOriginated);
+            answer.limits = Vec::from_iter(limit.map(str::to_owned));
+        })
+    };
+    let misfit = Some("has an outcome that does not fit its first cause");
+    assert_eq!(with("idle 16", Some(UNSEARCHED_NODES)), None);
+    assert_eq!(with("idle 16", None), misfit);
+    assert_eq!(with("idle 16", Some("its trials ran out of work")), misfit);
+    assert_eq!(with("idle 0", Some(UNSEARCHED_NODES)), misfit);
 }
