@@ -150,7 +150,7 @@ fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
             );
         }
         if checked.matches == Match::Unsearched {
-            text += "CHECKS  an earlier release saved it. Its vertices, links and faults are proven, and its causes were tested again\n        as far as its pages allow. Any that is marked UNTESTED, its outcome, its waits and its notes are that\n        release's word. There may be further causes, or a liar beyond its pages. In reach of the cluster,\n        `check` without --roster searches again\n";
+            text += "CHECKS  an earlier release saved it. Its vertices, links and faults are proven, and its causes were tested again\n        as far as its pages allow. Any that is marked UNTESTED, and its notes, are that\n        release's word. There may be further causes, or a liar beyond its pages. In reach of the cluster,\n        `check` without --roster searches again\n";
         }
         text += &Screen::new(answer, TimeZone::system()).verdict();
     }

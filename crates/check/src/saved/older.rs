@@ -8,7 +8,7 @@
 use foldhash::{HashMap, HashSet};
 use inquest_roster::Time;
 use inquest_sealed::Answer;
-use inquest_sealed::answer::{Accusation, Gap, Kind, Outcome, Status, Vertex};
+use inquest_sealed::answer::{Accusation, Basis, Gap, Kind, Observed, Outcome, Status, Vertex};
 use itertools::Itertools;
 
 use super::Match;
@@ -68,12 +68,43 @@ pub(super) fn judge(saved: &Answer, drawn: &Answer, searched: &Answer) -> Match 
     }
 }
 
-/// The file's answer, in which only those causes and effects count as tested that have passed today.
+/// The file's answer, which claims only what has been shown today. Other causes and effects are untested.
 pub(super) fn marked(mut saved: Answer, drawn: &Answer, searched: &Answer) -> Answer {
     let found = searched.vertices.iter().filter(|it| it.tested == Some(true)).map(|it| &it.id);
     let passed: HashSet<_> = found.chain(&drawn.drawn.passed).collect();
     saved.mark_tests(&saved.vertices.iter().map(|it| passed.contains(&it.id)).collect_vec());
+    let is_tested = saved.root_causes.first().is_some_and(|it| passed.contains(it));
+    if let Some(outcome) = saved.outcome.filter(|&it| {
+        ![Some(Outcome::Unknown), searched.outcome, drawn.outcome.filter(|_| is_tested)]
+            .contains(&Some(it))
+    }) {
+        let word = serde_json::to_string(&outcome).unwrap_or_default();
+        saved.limits.push(format!("its release gave the outcome {word}, which was not confirmed"));
+        saved.outcome = Some(Outcome::Unknown);
+    }
+    saved.more_waits |=
+        saved.waits.is_some() && (lacks_pages(searched) || !waits(&saved).eq(waits(searched)));
+    doubt_the_unseen(&mut saved, searched);
     saved
+}
+
+/// Only a search can tell that nothing set an observation off, or accounts for it.
+fn doubt_the_unseen(saved: &mut Answer, searched: &Answer) {
+    let found = by_id(searched);
+    for Vertex { id, observed, .. } in &mut saved.vertices {
+        let today = found.get(&**id).and_then(|it| it.observed.as_ref()?.basis);
+        if let Some(Observed { basis, .. }) = observed.as_deref_mut()
+            && matches!(basis, Some(Basis::Unprompted | Basis::Unexplained))
+            && *basis != today
+        {
+            *basis = Some(Basis::Unknown);
+        }
+    }
+    saved.unexplained.retain(|it| searched.unexplained.contains(it));
+}
+
+fn waits(answer: &Answer) -> impl Iterator<Item = impl PartialEq> {
+    answer.waits.iter().flatten().map(|it| (&it.node, &it.peer, it.kind, it.ms, &it.from))
 }
 
 /// Whether a why-not names true causes, if not today's. An absence has many cures, and an answer need not name
@@ -296,14 +327,12 @@ fn causes<'a>(answer: &'a Answer, vertices: &ById<'a>) -> impl PartialEq + use<'
     let bursts = bursts.map(|it| (&it.first, &it.last, it.changes, set(&it.causes))).collect_vec();
     let is_effect = |it: &&&Vertex| answer.question.verb == "effects" && !it.is_renewal();
     let effects = vertices.values().filter(is_effect).map(|it| &it.id).sorted().collect_vec();
-    let waits =
-        answer.waits.iter().flatten().map(|it| (&it.node, &it.peer, it.kind, it.ms, &it.from));
     let lists = [&answer.root_causes, &answer.lost, &answer.unexplained].map(|it| set(it));
     (
         lists,
         bursts,
         effects,
-        waits.collect_vec(),
+        waits(answer).collect_vec(),
         answer.more_waits,
         answer.tainted.as_deref().map(set),
     )

@@ -1,6 +1,6 @@
 //! Answers that an earlier checker saved, and files that only claim to be such.
 
-use inquest_check::answer::{Kind, Vertex};
+use inquest_check::answer::{Basis, Kind, Outcome, Vertex};
 use inquest_check::{
     Answer, CHECKER, Checked, Cluster, Content, Match, Proof, Subject, Verdict, check_file,
     save_answer,
@@ -47,19 +47,44 @@ fn known_issue_a_true_older_answer_is_confirmed_although_its_checks_now_read_mor
 
 #[test]
 fn a_wrong_answer_of_an_earlier_release_is_refuted_or_said_not_to_be_searched() {
-    for (name, checked) in checked_files(|it| !it.is_true).filter(|it| it.1.is_confirmed()) {
-        assert!(
-            UNREFUTED.lines().contains(&&*name) && checked.matches == Match::Unsearched,
-            "{name}"
-        );
+    let passed = checked_files(|it| !it.is_true).filter(|it| it.1.is_confirmed());
+    let passed = passed.map(|(name, it)| (name, it.matches)).sorted_by_key(|it| it.0.clone());
+    let listed = unrefuted().map(|it| (it.1.to_owned(), Match::Unsearched));
+    assert_eq!(passed.collect_vec(), listed.sorted_by_key(|it| it.0.clone()).collect_vec());
+}
+
+#[test]
+fn a_wrong_answer_that_passes_no_longer_claims_what_was_false_in_it() {
+    for (name, checked) in checked_files(|it| unrefuted().any(|listed| listed.1 == it.name)) {
+        let Content::Answer { answer, .. } = checked.content else { panic!("{name}") };
+        let mut bases = answer.vertices.iter().filter_map(|it| it.observed.as_ref()?.basis);
+        let is_withheld = match unrefuted().find(|it| it.1 == name).unwrap().0 {
+            "outcome" => answer.outcome == Some(Outcome::Unknown) && !answer.limits.is_empty(),
+            "waits" => answer.more_waits,
+            "unseen" => !bases.contains(&Basis::Unprompted),
+            "bystander" | "untested" => answer.vertices.iter().any(Vertex::is_untested),
+            "partial" => !answer.complete && answer.root_causes.is_empty(),
+            kind => kind == "omission",
+        };
+        assert!(is_withheld, "{name}");
     }
 }
 
 #[test]
-#[should_panic(expected = "a wrong answer passes")]
-fn known_issue_no_wrong_answer_of_an_earlier_release_passes_offline() {
-    let mut listed = checked_files(|it| UNREFUTED.lines().contains(&&*it.name));
-    assert!(!listed.any(|it| it.1.is_confirmed()), "a wrong answer passes");
+fn most_true_older_answers_keep_their_outcome() {
+    let outcomes = checked_files(|it| it.is_true).filter_map(|(_, it)| match it.content {
+        Content::Answer { answer, .. } if answer.outcome.is_some() => {
+            Some(answer.limits.iter().any(|it| it.starts_with("its release gave the outcome")))
+        }
+        _ => None,
+    });
+    let counts = outcomes.counts();
+    assert!(counts[&true] * 10 <= counts[&false], "{counts:?}");
+}
+
+/// Each with the kind of its mistake.
+fn unrefuted() -> impl Iterator<Item = (&'static str, &'static str)> {
+    UNREFUTED.lines().filter(|it| !it.starts_with('#')).filter_map(|it| it.split_once(": "))
 }
 
 #[test]
