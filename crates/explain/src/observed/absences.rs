@@ -13,6 +13,7 @@ use itertools::Itertools;
 use super::Inquiry;
 use super::pending::Update;
 use super::reading::{Lifetime, NodeObservation};
+use super::trials::Support;
 
 /// So many of a key's last changes are searched for one that gave up an origin.
 const MAX_CHANGES_SINCE_ORIGIN: usize = 16;
@@ -218,7 +219,7 @@ impl<'w> Inquiry<'_, 'w> {
                 is_lacking |= !blockers.is_empty();
                 obstacles.extend(self.in_the_way(at, &blockers, Outcome::Filtered));
             }
-            failed.append(&mut fails);
+            failed.extend(fails.into_iter().map(|row| (row, rule)));
             // A later rule is another way to the tuple, and says nothing while the first is blocked.
             if let Some(rows) =
                 due.filter(|_| !std::mem::replace(&mut has_grounds, true) && !lacked)
@@ -235,13 +236,11 @@ impl<'w> Inquiry<'_, 'w> {
         if has_grounds {
             return obstacles;
         }
-        match removals
-            .is_empty()
-            .then(|| self.missed_deadline(at, node, pattern, &failed))
-            .flatten()
+        let rows = failed.iter().map(|it| it.0).collect_vec();
+        match removals.is_empty().then(|| self.missed_deadline(at, node, pattern, &rows)).flatten()
         {
             Some(missed) => obstacles.extend(missed),
-            None => obstacles.extend(self.turned_down(at, failed, &removals)),
+            None => obstacles.extend(self.turned_down((at, pattern), failed, &removals)),
         }
         if obstacles.is_empty() {
             let bars = self.bars_to_origins(at, node, pattern);
@@ -314,12 +313,16 @@ impl<'w> Inquiry<'_, 'w> {
 
     /// Adds the absences that keep an update away, and returns the obstacles to a removal.
     fn kept_from(&mut self, at: usize, update: &Update<'w>) -> Vec<Obstacle> {
-        let Update { stale, value, blocks, lacks } = update;
+        let Update { stale, value, blocks, lacks, steps } = update;
         if let Some(value) = value.as_ref().and_then(|it| self.program.pattern_of(it)) {
             self.absence(stale.node, &value, Some(at));
             return Vec::new();
         }
         let kept = self.vertex(*stale, Some(at));
+        // A feed may have missed what keeps the removal back.
+        for Support { tuple, grounds, negated, .. } in steps {
+            self.rely_on(grounds.clone(), (tuple.node, negated), self.scope.to, Some(at));
+        }
         if blocks.is_empty() && lacks.is_empty() {
             return vec![(Outcome::Filtered, Some(kept))];
         }
@@ -371,11 +374,12 @@ impl<'w> Inquiry<'_, 'w> {
         Some((outcome, self.cause_of_removal(at, removal)))
     }
 
-    /// Conditions have `failed` on some rows. If the tuple has stood, only those that changed since count.
+    /// Conditions have `failed` on some rows. If the tuple has stood, only those count that changed since, or
+    /// whose value before would pass.
     fn turned_down(
         &mut self,
-        at: usize,
-        failed: Vec<Lifetime<'w>>,
+        (at, head): (usize, &Pattern),
+        failed: Vec<(Lifetime<'w>, &Explanation)>,
         removals: &[NodeObservation<'w>],
     ) -> Vec<Obstacle> {
         let removal = removals.iter().copied().max_by_key(NodeObservation::order);
@@ -389,12 +393,18 @@ impl<'w> Inquiry<'_, 'w> {
             self.aside(|this| removal.and_then(|it| this.would_fail(at, it))) != Some(true)
         });
         let is_new = |row: &Lifetime| came.is_some_and(|came| row.start.it.seen() > came.it.seen());
-        let rows = failed.into_iter().max_set_by_key(is_new).into_iter().map(|it| it.start);
+        let (mut rows, has_new) = (Vec::new(), failed.iter().any(|it| is_new(&it.0)));
+        for (row, rule) in failed {
+            if !has_new || is_new(&row) || self.would_pass_undone(at, (rule, head), &row) {
+                rows.push(row.start);
+            }
+        }
         // Of a clock and a deadline that it has passed, the cause is the deadline.
         let lapse = removal.and_then(|it| {
             self.aside(|this| this.account_for_change(it, it.it.seen(), &[it], at)).lapse
         });
         let rows = rows
+            .into_iter()
             .map(|row| lapse.filter(|it| it.tick.has_key_of(&row)).map_or(row, |it| it.renewal));
         let rows = rows
             .sorted_by_key(NodeObservation::order)

@@ -419,10 +419,10 @@ impl<'w> Search<'_, '_, 'w> {
         account.is_offer = self.change.it.present
             && (self.change.it.before.is_none()
                 || old.iter().any(|it| it.distance_ms(at, at) == 0));
-        let first_end = choice.best.way.and_then(Way::end).unwrap_or(choice.best.change);
+        let own_end = choice.best.is_end().then_some(choice.best.change);
+        let ends = [new.1.and_then(Way::end), choice.best.way.and_then(Way::end).or(own_end)];
         account.is_by_default = choice.best.is_weak()
-            || new.1.and_then(Way::end).is_some_and(|end| at.ms_since(end.it.seen()) > PROMPT_MS)
-            || choice.best.is_end() && at.ms_since(first_end.it.seen()) > PROMPT_MS;
+            || ends.iter().flatten().any(|end| at.ms_since(end.it.seen()) > PROMPT_MS);
         Some(choice.best.rule)
     }
 

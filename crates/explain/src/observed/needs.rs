@@ -12,6 +12,26 @@ use super::account::PROMPT_MS;
 use super::reading::{Around, Lifetime, NodeObservation};
 use super::trials::Support;
 
+/// A change without which a rule would give a key something.
+struct Loss<'w> {
+    change: NodeObservation<'w>,
+    /// It took only one of several tuples that the rule could pick from.
+    is_backup: bool,
+    /// What else the rule would need for that, and when.
+    grounds: Vec<NodeObservation<'w>>,
+    negated: Vec<Pattern>,
+    time: Time,
+}
+
+impl<'w> Loss<'w> {
+    /// None unless a branch holds.
+    fn by(change: NodeObservation<'w>, branch: Branch<Lifetime<'w>>, time: Time) -> Option<Self> {
+        let Branch::Holds { rows, negated, .. } = branch else { return None };
+        let grounds = rows.iter().map(|it| it.start).filter(|it| !it.has_key_of(&change)).collect();
+        Some(Self { change, is_backup: false, grounds, negated, time })
+    }
+}
+
 /// One key has an earlier value again.
 struct Restored<'a, 'w, O> {
     seen: &'a mut O,
@@ -201,7 +221,8 @@ impl<'w> Inquiry<'_, 'w> {
         let lost = self.rule_of_removal(at, &key).map(|rule| {
             self.aside(|this| this.losses(at, (rule, &key), removal, since, is_outdone))
         });
-        for (loss, is_backup) in lost.unwrap_or_default() {
+        for Loss { change: loss, is_backup, grounds, negated, time } in lost.unwrap_or_default() {
+            self.rely_on(grounds, (removal.node, &negated), time, Some(at));
             // The rules know no preferences, so they cannot say that the key would have taken it.
             match is_backup {
                 true if self.follows_from(at, loss) => {}
@@ -236,7 +257,10 @@ impl<'w> Inquiry<'_, 'w> {
             });
             branches.iter().any(|it| matches!(it, Branch::Holds { .. }))
         });
-        Some(then && !now)
+        // A removal that had to wait was behind a block then.
+        let mut held = self.found.holds.get(&at).into_iter().flatten();
+        let has_waited = held.any(|&it| self.observation(it).is_some_and(|it| it.is(&ground)));
+        Some((then || has_waited) && !now)
     }
 
     /// Whether the trail of a change comes to the vertex `at`, or to one that rests on it. A feed
@@ -297,7 +321,7 @@ impl<'w> Inquiry<'_, 'w> {
         removal: NodeObservation<'w>,
         since: Time,
         is_outdone: bool,
-    ) -> Vec<(NodeObservation<'w>, bool)> {
+    ) -> Vec<Loss<'w>> {
         let (node, went) = (removal.node, removal.it.seen());
         let mut lost = self.lost_grounds(at, (rule, key), node, (since, went));
         let root = self.graph.root.and_then(|it| self.observation(it));
@@ -316,15 +340,14 @@ impl<'w> Inquiry<'_, 'w> {
         lost
     }
 
-    /// The changes in a span, each of which alone leaves a rule nothing to give a key. With each,
-    /// whether that was only one of several tuples that the rule could pick from.
+    /// The changes in a span, each of which alone leaves a rule nothing to give a key.
     fn lost_grounds(
         &mut self,
         at: usize,
         (rule, key): (&Explanation, &Pattern),
         node: NodeId,
         (since, time): (Time, Time),
-    ) -> Vec<(NodeObservation<'w>, bool)> {
+    ) -> Vec<Loss<'w>> {
         let (mut lookups, mut lost) = (Vec::new(), Vec::new());
         let mut around =
             Around { inquiry: self, span: (time, time), under: Some(at), lookups: &mut lookups };
@@ -350,12 +373,7 @@ impl<'w> Inquiry<'_, 'w> {
                     } else {
                         Vec::new()
                     };
-                    lost.extend(
-                        branches
-                            .iter()
-                            .any(|it| matches!(it, Branch::Holds { .. }))
-                            .then_some((block, false)),
-                    );
+                    lost.extend(branches.into_iter().find_map(|it| Loss::by(block, it, time)));
                     continue;
                 }
                 // If the key came back to its first value, its own causes may differ all the same.
@@ -366,12 +384,13 @@ impl<'w> Inquiry<'_, 'w> {
                     program.explain(rule, node, key, &mut Restored { seen, value })
                 });
                 let uses_it = |it: &Branch<Lifetime>| matches!(it, Branch::Holds { rows, .. } if rows.iter().any(|it| it.start.is(&value.start)));
-                if branches.iter().any(uses_it) {
-                    lost.push((last.end.unwrap_or(last.start), !keys.is_exact()));
-                }
+                let change = last.end.unwrap_or(last.start);
+                let loss =
+                    branches.into_iter().find(uses_it).and_then(|it| Loss::by(change, it, time));
+                lost.extend(loss.map(|it| Loss { is_backup: !keys.is_exact(), ..it }));
             }
         }
-        lost.sort_by_key(|it| it.0.order());
+        lost.sort_by_key(|it| it.change.order());
         lost
     }
 

@@ -18,6 +18,14 @@ pub(super) struct Update<'w> {
     pub blocks: Vec<Lifetime<'w>>,
     /// Those that it lacks to pass.
     pub lacks: Vec<(NodeId, Pattern)>,
+    /// The steps that it would take.
+    pub steps: Vec<Support<'w>>,
+}
+
+impl<'w> Update<'w> {
+    fn unhindered(stale: NodeObservation<'w>, value: Option<Tuple>) -> Self {
+        Self { stale, value, blocks: Vec::new(), lacks: Vec::new(), steps: Vec::new() }
+    }
 }
 
 /// Has the values of some updates beside those that stand. A row is the number of its update.
@@ -53,13 +61,20 @@ impl<'w> Inquiry<'_, 'w> {
         blockers.retain(|it| !is_stale(it));
         if failed.iter().any(is_stale) {
             // The other side of a comparison counts only if its value before would have passed.
-            failed.retain(|row| {
-                let (stale, value) = (row.start, self.whole(row.start).it.before.clone());
-                let undoing = Update { stale, value, blocks: Vec::new(), lacks: Vec::new() };
-                !is_stale(row) && !self.helpful(at, (rule, head), &[undoing]).is_empty()
-            });
+            failed.retain(|row| !is_stale(row) && self.would_pass_undone(at, (rule, head), row));
         }
         awaited
+    }
+
+    /// Whether a rule would give `head` if a row had the value that it had before.
+    pub fn would_pass_undone(
+        &mut self,
+        at: usize,
+        (rule, head): (&Explanation, &Pattern),
+        row: &Lifetime<'w>,
+    ) -> bool {
+        let undoing = Update::unhindered(row.start, self.whole(row.start).it.before.clone());
+        undoing.value.is_some() && !self.helpful(at, (rule, head), &[undoing]).is_empty()
     }
 
     fn helpful(
@@ -118,6 +133,7 @@ impl<'w> Inquiry<'_, 'w> {
             value: it.value.clone(),
             blocks: [&way.blocks[..], &it.blocks].concat(),
             lacks: [&way.lacks[..], &it.lacks].concat(),
+            steps: [&way.steps[..], &it.steps].concat(),
         });
         let updates = [own].into_iter().chain(further).map(|it| Update {
             value: support.value_with(self.program, *carrier, it.value.as_ref()),
@@ -145,7 +161,7 @@ impl<'w> Inquiry<'_, 'w> {
         let supply = |carrier: NodeObservation<'w>| {
             let mut place = carrier.node;
             let mut way =
-                Update { stale: tuple, value: None, blocks: Vec::new(), lacks: Vec::new() };
+                Update { steps: vec![support.clone()], ..Update::unhindered(tuple, None) };
             for branch in self.search(node, to, Some(at), |program, seen| {
                 let mut seen = WithGround { seen, ground: carrier, place: &mut place };
                 program.hindrances(support.rule, node, &head, &mut seen)

@@ -12,7 +12,7 @@ use inquest_sealed::answer::Basis;
 use itertools::Itertools;
 
 use super::Inquiry;
-use super::account::Attribution;
+use super::account::{Attribution, PROMPT_MS};
 use super::reading::NodeObservation;
 
 const MAX_STEPS: usize = 4_096;
@@ -170,15 +170,18 @@ impl<'w> Inquiry<'_, 'w> {
             if !self.found.bases.contains_key(&at) && self.has_room(at) {
                 let mut account = self.account_for_state(condition, stood, at);
                 // What rests on it may have outlived it.
-                let mut stood = stood;
+                let (mut stood, mut thawed) = (stood, None);
                 if account.basis == Basis::Unexplained
                     && let Some(end) = self.next_change(condition, stood)
                 {
                     stood = end.it.seen().minus_ms(1).max(condition.it.seen());
                     account = self.account_for_state(condition, stood, at);
+                    // An update that was kept from it ends it only just after the block has gone.
+                    thawed = Some(stood.minus_ms(PROMPT_MS).max(condition.it.seen()));
                 }
+                let mut times = [stood].into_iter().chain(thawed);
                 let is_cause = account.basis == Basis::Unexplained
-                    && !self.aside(|this| this.is_cut_off(at, condition, stood));
+                    && !self.aside(|this| times.any(|it| this.is_cut_off(at, condition, it)));
                 self.found.causes.extend(is_cause.then_some(at));
                 self.link(at, account, stood);
             }

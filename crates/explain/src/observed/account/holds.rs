@@ -18,7 +18,7 @@ use inquest_sealed::observed::AFTER_MS;
 use itertools::Itertools;
 
 use super::Search;
-use crate::observed::reading::{Around, NodeObservation};
+use crate::observed::reading::{Around, Lifetime, NodeObservation};
 use crate::observed::trials::Support;
 use crate::observed::ways::Way;
 
@@ -26,8 +26,9 @@ use crate::observed::ways::Way;
 pub(super) struct Release<'w> {
     pub rule: &'w Explanation,
     pub ending: NodeObservation<'w>,
-    /// A later end of a ground, without which the rule would give the tuple again.
-    pub later: Option<NodeObservation<'w>>,
+    /// All ends that had to wait, latest first. Before that one, a limit may have turned the tuple down until then.
+    /// After it may come one without which the rule would give the tuple again.
+    pub endings: Vec<NodeObservation<'w>>,
     pub lift: NodeObservation<'w>,
 }
 
@@ -178,7 +179,30 @@ impl<'w> Search<'_, '_, 'w> {
         let later = alone.max_by_key(NodeObservation::order).filter(|it| {
             !it.has_key_of(&ending) && (ending.order()..lift.order()).contains(&it.order())
         });
-        Some(Release { rule: way.rule, ending, later, lift })
+        let earlier = self.limit_before(way, &ways, ending);
+        let endings = [later, Some(ending), earlier].into_iter().flatten().collect();
+        Some(Release { rule: way.rule, ending, endings, lift })
+    }
+
+    /// For a tuple that goes: the change since which a limit had turned it down, when the `ending` came.
+    fn limit_before(
+        &self,
+        way: &Way<'w>,
+        all: &[Way<'w>],
+        ending: NodeObservation<'w>,
+    ) -> Option<NodeObservation<'w>> {
+        let (program, support) = (self.inquiry.program, way.support(self.change));
+        let old = self.change.it.before.as_ref().filter(|_| !self.change.it.present)?;
+        let (head, carriers) = (program.pattern_of(old)?, support.carriers(program));
+        let limits = way.rows.iter().enumerate().filter_map(|(place, row)| {
+            let mut fitting = way.alternatives(place, all).into_iter().map(|it| it.0);
+            let end = fitting.rfind(|it| it.start.order() < ending.order())?.end?;
+            let compared = support.compared(program, &head, (row.start, &end.it.tuple));
+            let is_limit = compared.iter().any(|it| !it.is(&row.start) && it.is_among(&carriers));
+            (is_limit && end.it.present && end.order() < ending.order() && !end.has_key_of(&ending))
+                .then_some(end)
+        });
+        limits.min_by_key(NodeObservation::order)
     }
 
     /// A tuple that goes did not wait with a change that would only have given it another value.
@@ -259,15 +283,20 @@ impl<'w> Way<'w> {
         place: usize,
         all: &'a [Self],
     ) -> Option<(NodeObservation<'w>, &'a Self)> {
+        let fitting = self.alternatives(place, all);
+        let mut runs = fitting.chunk_by(|a, b| a.0.end.is_some_and(|end| end.is(&b.0.start)));
+        let run = runs.find(|run| run.last().is_some_and(|it| it.0.end.is_none()))?;
+        Some((run[0].0.start, run.last()?.1))
+    }
+
+    /// Among `all`, the ways that differ only by the row at a `place`, each with that row. Oldest first.
+    fn alternatives<'a>(&self, place: usize, all: &'a [Self]) -> Vec<(Lifetime<'w>, &'a Self)> {
         let is_like = |other: &&Self| {
             let mut pairs = self.rows.iter().zip(&other.rows).enumerate();
             self.rank == other.rank
                 && pairs.all(|(at, (own, their))| at == place || own.start.is(&their.start))
         };
         let fitting = all.iter().filter(is_like).filter_map(|it| Some((*it.rows.get(place)?, it)));
-        let fitting = fitting.sorted_by_key(|it| it.0.start.order()).collect_vec();
-        let mut runs = fitting.chunk_by(|a, b| a.0.end.is_some_and(|end| end.is(&b.0.start)));
-        let run = runs.find(|run| run.last().is_some_and(|it| it.0.end.is_none()))?;
-        Some((run[0].0.start, run.last()?.1))
+        fitting.sorted_by_key(|it| it.0.start.order()).collect()
     }
 }

@@ -104,7 +104,7 @@ impl<'w> Search<'_, '_, 'w> {
                     own.trigger.order() <= it.lift.order() || own.best.is_weak() && is_prompt
                 })
         });
-        let Some(Release { rule, ending, later, lift }) = release else { return earlier };
+        let Some(Release { rule, endings, ending, lift }) = release else { return earlier };
         let closed = closed.filter(|way| way.end().is_some_and(|it| it.is(&ending)));
         let ends = closed.iter().flat_map(|way| way.part_ends().flatten());
         let block = ends
@@ -117,11 +117,7 @@ impl<'w> Search<'_, '_, 'w> {
         }
         let best = Candidate { change: lift, rule, role: Role::Closes, way: None };
         let rivals = Vec::from_iter((kind == Some(Break::Unclear)).then_some(ending));
-        Some(Choice {
-            endings: later.into_iter().chain([ending]).collect(),
-            rivals,
-            ..Choice::of(best)
-        })
+        Some(Choice { endings, rivals, ..Choice::of(best) })
     }
 
     /// Whether the end of a part of a way would have ended that alone.
