@@ -68,8 +68,8 @@ pub(crate) struct WhyNot<'w> {
     selections: Vec<Selection>,
     /// Whether the trials were those of a lost selection.
     has_tried_sides: bool,
-    /// A condition fails on a tuple that could have another value.
-    has_refusal: bool,
+    /// The nodes at which a condition fails on a tuple that could have another value.
+    refusers: HashSet<NodeId>,
     /// Each absence at which a condition on no path fails, whether that holds back a tuple, and its values.
     refusals: Vec<(usize, bool, Vec<Value>)>,
     /// The absent inputs that kept a rule from passing on a thing that it had.
@@ -186,7 +186,7 @@ impl<'w> Graph<'w> {
             self.why_not.sole_lacks.extend(lack.and_then(|it| Some((at, it.0.vertex()?))));
             for keys in found.tested.iter().filter(|_| !is_dead) {
                 self.still_vertex(at, node, keys);
-                self.why_not.has_refusal = true;
+                self.why_not.refusers.insert(node);
             }
             // A choice that the rules allow still has to be made.
             if !found.hindrances.is_empty() {

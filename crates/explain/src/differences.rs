@@ -20,6 +20,7 @@
 mod allowing;
 mod dependents;
 mod longer;
+mod mended;
 mod needless;
 mod needs;
 mod past;
@@ -101,6 +102,7 @@ impl<'w> Graph<'w> {
                     &mut causes,
                     &ends[..if self.is_simply_gone(burst) { 1 } else { 2 }],
                 );
+                self.add_return_of_link(&mut causes, &ends);
             }
             self.weigh_unseen_prefixes(&mut causes, burst, &ends);
             if let Some(change) = &burst.transition {
@@ -214,6 +216,7 @@ impl<'w> Graph<'w> {
         if change.before != change.after {
             self.trails.tests.note_difference(&tried.tested);
         }
+        let back = mended.and_then(|_| self.idle_return(&trails, &tried.tested));
         let has_stand_in = !tried.roots.is_empty() && tried.untaken.is_empty();
         let replaced = has_stand_in.then(|| self.mended_reset(change, &trails[0])).flatten();
         weighed.ended.extend(&tried.roots);
@@ -239,7 +242,7 @@ impl<'w> Graph<'w> {
                 causes.passing.extend(self.place_of(at));
             }
         }
-        causes.idle.extend(mended.into_iter().chain(undone).chain(replaced));
+        causes.idle.extend([mended, back, undone, replaced].into_iter().flatten());
         let mut seen: HashSet<_> =
             trails.iter().flatten().filter_map(|&at| self.place_of(at)).collect();
         let roots = weighed.roots.iter().map(|&at| (at, true));

@@ -527,7 +527,10 @@ impl Graph<'_> {
                     || self.refused_at().is_some()
                     || !Search::new(ways).is_shut_by(Goal::Vertex(root), is_shut)
             };
-            !self.is_recursive() || *travels.entry(table(input)).or_insert_with(has_other_way)
+            // The ways tell nothing about an input that only a longer cure has come to.
+            !self.is_recursive()
+                || !self.why_not.needed.contains(&input)
+                || *travels.entry(table(input)).or_insert_with(has_other_way)
         });
         sources.collect()
     }

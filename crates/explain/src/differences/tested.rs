@@ -30,7 +30,7 @@ pub(crate) struct Tests<'w> {
     pub(super) passed: HashSet<Place>,
     /// The changes that made no difference between the ends of a burst, or the records that did not need it.
     pub(super) failed: HashSet<Place>,
-    /// Choices, each with a change without which the rules would not have allowed it.
+    /// Changes, each with one that passes if it does: what allowed a choice, or the session that mended a reset.
     pub(super) allowed: Vec<(Place, Place)>,
     falls_short: bool,
     /// The lock only lets threads share the graph.

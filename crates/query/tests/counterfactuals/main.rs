@@ -10,6 +10,7 @@ mod deadlines;
 mod draw;
 mod events;
 mod facts;
+mod mended;
 mod model;
 mod observed;
 mod past;

@@ -143,11 +143,12 @@ impl<'w> Graph<'w> {
         let (unsearched, shown) =
             (self.unsearched, self.owners().into_iter().sorted().collect_vec());
         let mut planner = self.planner(root, inputs.iter().map(|it| it.2.node).collect())?;
-        let standing = inputs.iter().filter(|it| it.1);
-        planner.granted = standing.map(|it| Edit { to: None, ..it.2.clone() }).collect();
         let (mut idle, most) = (Vec::new(), planner.runner.graph.verifier.max_tried);
         for (at, _, edit) in &inputs {
             let own = std::slice::from_ref(edit);
+            // It may help only together with the inputs of other tables, so those stay.
+            let rivals = inputs.iter().filter(|it| it.1 && it.2.key.table() == edit.key.table());
+            planner.granted = rivals.map(|it| Edit { to: None, ..it.2.clone() }).collect();
             // The earlier inputs may have taken all the work.
             planner.runner.work = planner.runner.work.min(most - most / WORK_SHARE / WORK_SHARE);
             if planner.cures_over_a_link(own) != Ok(false) {

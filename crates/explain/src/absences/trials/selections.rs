@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 
 use inquest_lookups::QUIET_MS;
-use inquest_roster::Time;
+use inquest_roster::{NodeId, Time};
 use inquest_rules::Pattern;
 use inquest_sealed::answer::Outcome;
 use itertools::Itertools;
@@ -14,6 +14,7 @@ use itertools::Itertools;
 use super::super::Reason;
 use super::super::cures::{Leaf, Way};
 use super::super::runner::{Candidate, Runner};
+use super::suspects::extremes;
 use super::{MAX_TOGETHER, Part, Suspect, Trials};
 use crate::graph::Graph;
 
@@ -28,7 +29,7 @@ impl<'w> Graph<'w> {
     ) -> Option<(Vec<Suspect>, bool)> {
         self.why_not.outset.filter(|it| it.is_recursive)?;
         // A condition that turns a key's value down might pass the one that the key would select otherwise.
-        let is_refused = self.why_not.has_refusal
+        let is_refused = !self.why_not.refusers.is_empty()
             && !proposed.is_empty()
             && proposed
                 .iter()
@@ -57,9 +58,9 @@ impl<'w> Graph<'w> {
                 && !program.is_negated(change.key.table())
         });
         let upholders = trials.runner.upholders();
-        let near = set_up
-            .filter(|it| it.change.as_ref().is_some_and(|(node, _)| upholders.contains(node)));
-        let near = near.collect();
+        let (mut near, far): (Vec<_>, Vec<_>) = set_up
+            .partition(|it| it.change.as_ref().is_some_and(|(node, _)| upholders.contains(node)));
+        near.extend(trials.runner.graph.beside_refusals(far));
         trials.try_sides(winner.as_ref(), near);
         if trials.suspects.iter().any(|it| it.is_open && !it.edits.is_empty()) {
             trials.runner.graph.vertices[root].add_note(UNTRIED.to_owned());
@@ -73,6 +74,24 @@ impl<'w> Graph<'w> {
         }
         trials.runner.graph.why_not.has_tried_sides = true;
         trials.finish(root)
+    }
+
+    /// If the tuple has never stood, and a condition refuses what some node has selected: those of the inputs that were
+    /// `set_up` there which can have other values. With one, it may select another candidate. A hub has too many to try.
+    fn beside_refusals(&self, mut set_up: Vec<Suspect>) -> Vec<Suspect> {
+        let names = self.cluster.latest_program();
+        let is_refuser =
+            |node: &NodeId| self.why_not.refusers.contains(node) && self.ended().is_none();
+        set_up.retain_mut(|it| {
+            let Some((node, change)) = it.change.as_ref().filter(|it| is_refuser(&it.0)) else {
+                return false;
+            };
+            let key = names.pattern_of_key(change.key.key());
+            let others = key.map(|key| extremes(names, (*node, &key), change.now.as_ref()));
+            it.edits.extend(others.into_iter().flatten());
+            it.edits.len() > 1
+        });
+        if set_up.len() <= MAX_TOGETHER { set_up } else { Vec::new() }
     }
 }
 

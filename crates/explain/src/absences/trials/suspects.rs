@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 
 use inquest_proof::Id;
-use inquest_roster::Time;
-use inquest_rules::{Pattern, Tuple, Type, Value};
+use inquest_roster::{NodeId, Time};
+use inquest_rules::{Pattern, Program, Tuple, Type, Value};
 use inquest_sealed::answer::Outcome;
 use itertools::Itertools;
 
@@ -121,24 +121,35 @@ impl<'w> Trials<'_, 'w> {
         let mut suspect = change.clone().map(Suspect::of).unwrap_or_default();
         let now = change.as_ref().and_then(|it| it.1.now.as_ref());
         let columns = names.table(key.table()).map_or(&[][..], |table| &table.columns);
-        // Comparisons and selections mostly turn one way, so the extremes speak for the rest.
-        for (pattern, number) in wanted.iter().cartesian_product([0, 1 << 20]) {
-            let held = now.map(|it| names.values(it)).unwrap_or_default();
-            let values = names.pattern_values(pattern).into_iter().zip(columns).enumerate();
-            let values = values.map(|(place, (value, column))| {
-                let extreme = (column.ty == Type::Int).then_some(Value::Int(number));
-                value.or(extreme).or_else(|| held.get(place)?.clone())
-            });
-            let values: Option<Vec<_>> = values.collect();
-            let tuple = values.and_then(|values| names.tuple(key.table(), &values).ok());
-            let edit = |it: Tuple| Edit { node, key: it.key_only(), to: Some(it) };
+        for pattern in &wanted {
             let edits = if *pattern == key { &mut suspect.edits } else { &mut suspect.wanted };
-            edits.extend(tuple.filter(|it| Some(it) != now).map(edit));
+            edits.extend(extremes(names, (node, pattern), now));
         }
         suspect.edits = suspect.edits.into_iter().unique().collect();
         suspect.is_open = columns.iter().any(|it| !it.is_key && it.ty != Type::Int);
         suspect
     }
+}
+
+/// The edits that give a match of a pattern, other than the tuple that stands `now`. Comparisons and selections mostly
+/// turn one way, so the extremes speak for all other numbers.
+pub(super) fn extremes(
+    names: &Program,
+    (node, pattern): (NodeId, &Pattern),
+    now: Option<&Tuple>,
+) -> Vec<Edit> {
+    let columns = names.table(pattern.table()).map_or(&[][..], |table| &table.columns);
+    let held = now.map(|it| names.values(it)).unwrap_or_default();
+    let tuples = [0, 1 << 20].into_iter().filter_map(|number| {
+        let values = names.pattern_values(pattern).into_iter().zip(columns).enumerate();
+        let values = values.map(|(place, (value, column))| {
+            let extreme = (column.ty == Type::Int).then_some(Value::Int(number));
+            value.or(extreme).or_else(|| held.get(place)?.clone())
+        });
+        names.tuple(pattern.table(), &values.collect::<Option<Vec<_>>>()?).ok()
+    });
+    let edit = |it: Tuple| Edit { node, key: it.key_only(), to: Some(it) };
+    tuples.filter(|it| Some(it) != now).map(edit).collect()
 }
 
 impl Suspect {

@@ -39,11 +39,8 @@ impl<'w> Past<'w> {
         (receiver, sender): Ends,
     ) -> Option<(Place, Time)> {
         let &place = self.reopened_at(graph, receiver).iter().find(|it| it.0 == sender)?;
-        let step = graph.query(sender, LogQuery::step(place.1), Some(self.under));
-        let Finding::Step(step) = step? else { return None };
-        (step.record.entry == Entry::Open { peer: receiver }
-            && step.record.time > self.period.since)
-            .then_some((place, step.record.time))
+        let time = graph.time_of_opening(place, receiver, self.under)?;
+        (time > self.period.since).then_some((place, time))
     }
 
     fn reopened_at(&self, graph: &mut Graph<'w>, receiver: NodeId) -> &'w [(NodeId, Position)] {
@@ -52,5 +49,19 @@ impl<'w> Past<'w> {
             Some(TrailFinding::Reopened(sessions)) => sessions,
             _ => &[],
         }
+    }
+}
+
+impl Graph<'_> {
+    /// None unless the sender's record opens a session to the receiver.
+    pub(in crate::differences) fn time_of_opening(
+        &mut self,
+        (sender, position): Place,
+        receiver: NodeId,
+        under: usize,
+    ) -> Option<Time> {
+        let step = self.query(sender, LogQuery::step(position), Some(under));
+        let Finding::Step(step) = step? else { return None };
+        (step.record.entry == Entry::Open { peer: receiver }).then_some(step.record.time)
     }
 }

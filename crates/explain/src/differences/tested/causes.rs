@@ -174,27 +174,20 @@ impl<'w> Graph<'w> {
     /// that too, once the link was back.
     fn only_ends_a_reset(&self, at: usize) -> Option<bool> {
         self.trails.bursts?.main().filter(|it| it.before.is_some() && it.before == it.after)?;
-        let (send, sender) = (self.step_at(at)?, self.vertices[at].id.node());
-        let sent = &send.record.entry.event().filter(|it| it.tuple.is_outgoing())?.tuple;
-        let is_by_session =
-            matches!(self.entry_at(self.vertices[at].trigger?)?, Entry::Open { .. });
-        let is_own_reset = self.link_reset_first()? == (sent.peer(), sender);
-        Some(is_own_reset && send.before.is_some() && !is_by_session)
+        let is_own_reset = self.link_reset_first()? == self.link_of_news(at)?;
+        Some(is_own_reset && self.step_at(at)?.before.is_some())
     }
 
     /// Whether a vertex opens a session on the link whose reset began the burst, and the key has ended with another
     /// value. That link is then as it was before, and no trial has shown that its return made the difference.
     fn only_mends_a_reset(&self, at: usize) -> Option<bool> {
         self.trails.bursts?.latest.first().filter(|it| it.before != it.after)?;
-        let Entry::Open { peer } = *self.entry_at(at)? else { return None };
-        Some(self.link_reset_first()? == (peer, self.vertices[at].id.node()))
+        Some(self.link_reset_first()? == self.link_opened_by(at)?)
     }
 
     /// The receiver and the sender, if a reset set off the first change of the last burst.
     fn link_reset_first(&self) -> Option<(NodeId, NodeId)> {
-        let &cause = self.trails.from.get(self.trails.burst_ends.first()?.get(1)?)?.last()?;
-        let Entry::Reset { peer, .. } = *self.entry_at(cause)? else { return None };
-        Some((self.vertices[cause].id.node(), peer))
+        self.link_reset_by(self.trails.from.get(self.trails.burst_ends.first()?.get(1)?)?)
     }
 
     /// A send that is repeated after a reset is news to its receiver.
@@ -246,8 +239,11 @@ impl<'w> Graph<'w> {
         }
         let is_made = |it: &&Record| it.entry.event().is_some_and(|it| it.present);
         let old = self.earlier(goal).iter().rfind(is_made);
-        let results = old.and_then(|it| it.entry.event()).map(|it| program.affected(node, it));
-        let mut keys = results.unwrap_or_default();
+        let then = old.and_then(|it| self.program_at(node, it.time, Some(goal)));
+        let results = old.and_then(|it| it.entry.event()).into_iter().flat_map(|old| {
+            then.into_iter().chain([&**program]).flat_map(move |it| it.affected(node, old))
+        });
+        let mut keys = results.unique().collect_vec();
         keys.retain(|it| program.table(it.table()).is_some_and(|it| it.kind == Kind::Derived));
         let choices = Some(record).filter(is_made).into_iter().chain(old).collect();
         Some(Goal { node, record, is_choice: true, choices, keys })

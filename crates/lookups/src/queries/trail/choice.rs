@@ -232,10 +232,14 @@ impl<'a> Search<'a> {
     /// The last removal of a tuple that the node had derived from a choice, and still lacked at `end`.
     fn lost_result(&mut self, choice: &Record, end: Position) -> Read<Option<Record>> {
         let (view, program) = (self.view, self.program);
-        let affected = choice.entry.event().map(|event| program.affected(view.node(), event));
+        // A change of rules may itself have ended the result.
+        let all_rules = [self.rules_before(choice.position.max(view.floor))?, program];
+        let affected = all_rules.into_iter().dedup_by(|a, b| std::ptr::eq(*a, *b));
+        let affected =
+            affected.filter_map(|it| Some(it.affected(view.node(), choice.entry.event()?)));
         let is_derived =
             |keys: &Pattern| program.table(keys.table()).is_some_and(|it| it.kind == Kind::Derived);
-        let results = affected.into_iter().flatten().filter(is_derived);
+        let results = affected.flatten().filter(is_derived);
         let (changes, is_cut) = self.changes(results, choice.position..end)?;
         let cause_of = |at| Read::Ok(view.cause(at)?.entry.event().map(|it| it.cause.clone()));
         let cites_choice = |at| {
