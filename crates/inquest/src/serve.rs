@@ -61,13 +61,12 @@ pub fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<()> {
 
 impl TokenSource {
     pub fn read(&self) -> anyhow::Result<Option<Token>> {
-        let text = match &self.token_file {
-            None => std::env::var("INQUEST_TOKEN").ok().filter(|text| !text.is_empty()),
-            Some(path) => Some(
-                std::fs::read_to_string(path)
-                    .with_context(|| format!("cannot read {}", path.display()))?,
-            ),
+        let Some(path) = &self.token_file else {
+            let text = std::env::var("INQUEST_TOKEN").ok().filter(|text| !text.is_empty());
+            return text.as_deref().map(Token::new).transpose().context("INQUEST_TOKEN");
         };
-        Ok(text.as_deref().map(Token::new).transpose()?)
+        let text = inquest_net::read_text(path)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        Token::new(&text).map(Some).with_context(|| path.display().to_string())
     }
 }

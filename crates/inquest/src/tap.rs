@@ -18,7 +18,11 @@ pub enum Command {
 pub fn run(Command::Bgp { config: path }: Command) -> Result<()> {
     let text =
         inquest_net::read_text(&path).with_context(|| format!("reading {}", path.display()))?;
-    let config = Config::parse(&text, &path)?;
+    let config =
+        Config::parse(&text, &path).map_err(|error| match inquest_net::special_space(&text) {
+            Some(space) => error.context(space),
+            None => error,
+        })?;
     crate::admin::log_to_stderr()?;
     inquest_tap::run(&config)
 }

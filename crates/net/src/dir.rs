@@ -152,6 +152,15 @@ pub fn read_text(path: &Path) -> io::Result<String> {
     Ok(if text.contains('\r') { text.replace("\r\n", "\n").replace('\r', "\n") } else { text })
 }
 
+/// Names a space that looks plain and that TOML refuses. Text pasted from a web page often has one.
+pub fn special_space(toml: &str) -> Option<String> {
+    toml.lines().zip(1..).find_map(|(line, number)| {
+        let mut unquoted = line.chars().take_while(|it| !matches!(it, '"' | '\'' | '#'));
+        let code = u32::from(unquoted.find(|it| it.is_whitespace() && !it.is_ascii())?);
+        Some(format!("line {number} has the special space U+{code:04X}; type a plain one"))
+    })
+}
+
 fn read(path: &Path, absent: fn(PathBuf) -> DirError) -> Result<String, DirError> {
     read_text(path).map_err(|error| match error.kind() {
         io::ErrorKind::NotFound => absent(path.into()),

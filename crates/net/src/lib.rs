@@ -24,8 +24,8 @@ mod wire;
 pub use calls::{Call, Responder};
 pub use client::{CallError, Client, ClientOptions, Exchange};
 pub use dir::{
-    Dir, DirError, PRIVATE, read_key, read_rosters, read_text, replace_file, write_key,
-    write_rosters,
+    Dir, DirError, PRIVATE, read_key, read_rosters, read_text, replace_file, special_space,
+    write_key, write_rosters,
 };
 pub use directory::Former;
 pub use mesh::{Handler, LONGEST_BACKOFF, Mesh};

@@ -101,6 +101,9 @@ impl Settings {
     fn parse(text: &str) -> anyhow::Result<Self> {
         let line_at = |offset| text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
         let table = DeTable::parse(text).map_err(|error| {
+            if let Some(space) = inquest_net::special_space(text) {
+                return anyhow!(space);
+            }
             let line = line_at(error.span().map_or(0, |span| span.start));
             let problem = error.message().trim_end();
             anyhow!("line {line}: {problem}; each setting is given once, as in name = \"r-0\"")
@@ -199,6 +202,7 @@ mod tests {
             (GOOD.replace("'r-1'", "r-1"), "line 1: "),
             (format!("{GOOD}name = 'r-2'"), "line 5: duplicate key"),
             (GOOD.replace("'d'", "''"), "line 4: `data` takes some text"),
+            (GOOD.replace("key ", "key\u{a0}"), "line 3 has the special space U+00A0"),
             (String::new(), "`name` is missing; for example, name = \"r-0\""),
         ];
         for (text, expected) in cases {

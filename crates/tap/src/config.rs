@@ -48,6 +48,9 @@ impl Config {
                 config.spool_bytes >= MIN_SPOOL_BYTES,
                 "`spool_bytes` must be at least {MIN_SPOOL_BYTES}"
             );
+            for (name, path) in [("socket", &config.socket), ("spool", &config.spool)] {
+                ensure!(!path.as_os_str().is_empty(), "`{name}` is empty; give it a path");
+            }
             let folder = path.parent().unwrap_or(Path::new(""));
             (config.socket, config.spool) =
                 (folder.join(&config.socket), folder.join(&config.spool));

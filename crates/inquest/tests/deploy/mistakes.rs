@@ -91,3 +91,16 @@ fn a_shorter_retention_is_signed_only_with_consent() {
     site.run(&["roster", "retention", "3", "--yes"]);
     assert_eq!(days(), 3);
 }
+
+#[test]
+fn a_mistake_in_the_taps_config_is_named() {
+    let site = Site::new(1);
+    let good = "socket = 'app.sock'\nspool = 'spool'\nrouter = '127.0.0.1'\n";
+    for (text, cause) in [
+        (good.replace("'spool'", "''"), "`spool` is empty"),
+        (good.replace("router ", "router\u{a0}"), "line 3 has the special space U+00A0"),
+    ] {
+        fs::write(site.path("tap.toml"), text).unwrap();
+        site.refuse(&["tap", "bgp", "--config", "tap.toml"], cause);
+    }
+}

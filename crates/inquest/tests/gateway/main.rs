@@ -145,6 +145,11 @@ fn a_gateway_answers_its_own_machine_or_whoever_has_the_token() {
     let ask = ["get", "r-3", ROUTE, "--at", &at, "--gateway", &guarded.url];
     assert!(cluster.run(&ask).exits(1).stderr.contains("INQUEST_TOKEN"));
     cluster.run(&[&ask[..], &["--token-file", &token]].concat()).ok();
+    let from_windows = cluster.file("marked", format!("\u{feff}{TOKEN}\r\n"));
+    cluster.run(&[&ask[..], &["--token-file", &from_windows]].concat()).ok();
+    let empty = cluster.file("empty", "");
+    let refused = cluster.run(&[&ask[..], &["--token-file", &empty]].concat()).exits(1);
+    assert!(refused.stderr.contains(&empty), "{}", refused.stderr);
 }
 
 #[test]
