@@ -1,10 +1,16 @@
 //! The search's state, on top of the [`Prover`] that reads and checks for it.
 
+use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
 
+use foldhash::HashMap;
+use inquest_lookups::LogQuery;
 use inquest_proof::{Checked, Prover, Verifier};
-use inquest_roster::Time;
+use inquest_roster::{NodeId, Time};
 use inquest_rules::Program;
+use inquest_sealed::notes::{FleetNotes, NotesQuery};
+use parking_lot::Mutex;
 
 use crate::absences::{Reason, WhyNot};
 use crate::claims::Claimed;
@@ -29,6 +35,8 @@ pub(crate) struct Graph<'w> {
     pub unsearched: Option<Time>,
     pub trails: Trails<'w>,
     pub deadlines: Deadlines,
+    /// The queries that may prove notes false which have been put right.
+    pub misnoted: Vec<(NodeId, LogQuery)>,
 }
 
 /// The results of a question's trials, which outlast a try at its verdict.
@@ -36,7 +44,11 @@ pub(crate) struct Graph<'w> {
 pub(crate) struct KeptTrials {
     pub outcomes: Outcomes,
     pub steps: Steps,
+    pub notes: Mutex<HashMap<AskedNotes, Arc<FleetNotes>>>,
 }
+
+/// With the nodes that were cut off, and whose later notes count all the same.
+type AskedNotes = (NotesQuery, BTreeSet<NodeId>);
 
 impl KeptTrials {
     pub fn of(verifier: &Verifier) -> &Self {
@@ -57,6 +69,7 @@ impl<'w> Graph<'w> {
             unsearched: None,
             trails: Trails::default(),
             deadlines: Deadlines::default(),
+            misnoted: Vec::new(),
             prover,
         }
     }

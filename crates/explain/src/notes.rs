@@ -1,5 +1,6 @@
 //! What the searches make of the fleet's notes.
 
+mod fleet;
 mod models;
 mod offers;
 mod suspects;

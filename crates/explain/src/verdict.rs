@@ -167,8 +167,8 @@ fn fleet_notes(
     findings: &Findings,
     query: &NotesQuery,
 ) -> Result<Arc<FleetNotes>, Vec<(NodeId, Task)>> {
-    let mut prover = Prover::new(verifier, findings);
-    prover.fleet_notes(query).ok_or(prover.wanted)
+    let mut graph = Graph::new(Prover::new(verifier, findings));
+    graph.fleet_notes(query).ok_or(graph.prover.wanted)
 }
 
 impl<'w> Graph<'w> {

@@ -136,7 +136,7 @@ impl<'w> Prover<'w> {
     }
 
     fn lost_spans(&self, node: NodeId) -> impl Iterator<Item = LostSpan> + use<'w> {
-        lost_spans(node, self.verifier.doubts.get(&node).map_or(&[], Vec::as_slice), self.seal)
+        lost_spans(node, self.verifier.doubts_of(node), self.seal)
     }
 
     pub fn may_have_lost(&self, node: NodeId) -> bool {

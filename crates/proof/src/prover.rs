@@ -54,8 +54,6 @@ pub struct Prover<'w> {
     pub has_asked_fleet: bool,
     /// See [`Verifier::relied_on`].
     pub relied_on: HashSet<NodeId>,
-    /// The queries that may prove notes false which have been put right.
-    pub misnoted: Vec<(NodeId, LogQuery)>,
     pub(crate) convictions: HashMap<NodeId, usize>,
     pub(crate) compared: Vec<Compared<'w>>,
     /// See [`Prover::charge`].
@@ -109,7 +107,6 @@ impl<'w> Prover<'w> {
             retries: Vec::new(),
             has_asked_fleet: false,
             relied_on: HashSet::default(),
-            misnoted: Vec::new(),
             read: HashSet::default(),
             convictions: HashMap::default(),
             compared: Vec::new(),

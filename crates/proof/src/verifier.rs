@@ -166,6 +166,10 @@ impl Verifier {
         Question { subject: self.asked.clone(), ..self.question }
     }
 
+    pub fn doubts_of(&self, node: NodeId) -> &[Doubt] {
+        self.doubts.get(&node).map_or(&[], Vec::as_slice)
+    }
+
     pub fn known(&self) -> &[Arc<KnownLie>] {
         &self.known
     }

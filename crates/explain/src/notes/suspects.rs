@@ -8,13 +8,14 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use inquest_lookups::LogQuery;
-use inquest_proof::{MAX_TRIED, first_misnoted};
+use inquest_proof::MAX_TRIED;
 use inquest_roster::{NodeId, Time};
 use inquest_rules::{Model, Pattern, Program, Tuple, Type, Value};
 use inquest_sealed::cap::Cap;
 use inquest_sealed::notes::{FleetNotes, NotesQuery, mirror_image};
 use itertools::Itertools;
 
+use super::fleet::first_misnoted;
 use crate::graph::Graph;
 
 /// How much of a region is checked, from its edits outwards.

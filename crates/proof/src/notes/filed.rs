@@ -4,11 +4,11 @@
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use inquest_log::notes::fleet::{Fact, Lag, Lookup, Topic};
+use inquest_log::notes::fleet::{Fact, Lookup, Topic};
 use inquest_lookups::{LogQuery, Task};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::TableId;
-use inquest_sealed::notes::{Either, FleetNotes, FleetPages, NotesQuery, Reading};
+use inquest_sealed::notes::{Either, FleetPages, Reading};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
@@ -34,7 +34,7 @@ pub struct Lookups {
 
 /// Why the log gives nothing. The nodes' own chains are then read.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Unfiled {
+pub enum Unfiled {
     Earlier,
     /// Call [`Prover::notes_withheld`].
     Withheld,
@@ -62,23 +62,6 @@ impl Lookups {
 }
 
 impl Prover<'_> {
-    /// None while a page or a finding is wanted, as for all below.
-    pub(super) fn filed_notes(&mut self, query: &NotesQuery) -> Filed<Arc<FleetNotes>> {
-        let [notes, lacks] = match self.look_up(query.topics(), [query.from, query.to])? {
-            Ok(found) => found,
-            Err(unfiled) => return Some(Err(unfiled)),
-        };
-        let is_frozen = |it: &Lag| it.is_frozen && self.noted_until(it.node) <= it.after;
-        let (frozen, lagging): (Vec<_>, Vec<_>) = lacks.lags().iter().copied().partition(is_frozen);
-        let back =
-            self.back_since_cut_off().filter(|&node| frozen.iter().all(|it| it.node != node));
-        let mut in_logs = Vec::from_iter(lagging.iter().map(|it| it.node).chain(back));
-        in_logs.extend(lacks.falling_short(query, self.rules));
-        let cluster = self.cluster;
-        let pick = |apart: &[NodeId]| notes.pick(query, apart, cluster);
-        self.put_together(query, in_logs, Vec::new(), (notes.name_of(query), true), pick).map(Ok)
-    }
-
     /// In order, the nodes whose notes say that they may have sent a receiver something in a table.
     pub(crate) fn filed_senders(
         &mut self,
@@ -122,7 +105,8 @@ impl Prover<'_> {
         lags.map(|it| it.node).dedup().collect()
     }
 
-    fn look_up<const N: usize>(
+    /// None while a page is wanted, as for all above.
+    pub fn look_up<const N: usize>(
         &mut self,
         topics: [Vec<Topic>; N],
         [from, to]: [Time; 2],
