@@ -163,7 +163,7 @@ impl Remote {
     }
 
     /// Adopts the gateway's roster versions if they continue the trusted ones.
-    pub async fn refresh_roster(&self) -> Result<(), RemoteError> {
+    pub(crate) async fn refresh_roster(&self) -> Result<(), RemoteError> {
         let text = self.call(Method::GET, "/api/roster", Vec::new()).await?;
         let offered = Rosters::from_json(&String::from_utf8_lossy(&text)).ok();
         let newer = offered.filter(|offered| offered.extends(self.cluster().rosters()));
@@ -194,12 +194,12 @@ impl Remote {
 
     /// The gateway's word for [`Asker::present`](inquest_query::Asker::present). It can only make a
     /// question later. A gateway that has no such route leaves the asker's clock to decide.
-    pub async fn present(&self, node: Option<NodeId>) -> Result<Time, RemoteError> {
+    pub(crate) async fn present(&self, node: Option<NodeId>) -> Result<Time, RemoteError> {
         self.post_if_routed("/api/present", encode(&node)).await
     }
 
     /// The gateway's word for [`Asker::leads`](inquest_query::Asker::leads).
-    pub async fn leads(&self, times: [Time; 2]) -> Result<[Lead; 2], RemoteError> {
+    pub(crate) async fn leads(&self, times: [Time; 2]) -> Result<[Lead; 2], RemoteError> {
         self.post_if_routed("/api/leads", encode(&times)).await
     }
 

@@ -57,16 +57,16 @@ impl Oracle {
         origins.extend(present.then_some(node));
     }
 
-    pub fn deny(&mut self, node: usize, peer: usize, prefix: IpNet) {
+    pub(crate) fn deny(&mut self, node: usize, peer: usize, prefix: IpNet) {
         self.denied.insert((prefix, node, peer));
     }
 
-    pub fn allow(&mut self, node: usize, peer: usize, prefix: IpNet) {
+    pub(crate) fn allow(&mut self, node: usize, peer: usize, prefix: IpNet) {
         self.denied.remove(&(prefix, node, peer));
     }
 
     /// Drops every link of a node that is down.
-    pub fn isolate(&mut self, node: usize) {
+    pub(crate) fn isolate(&mut self, node: usize) {
         Arc::make_mut(&mut self.links)[node].clear();
     }
 

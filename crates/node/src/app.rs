@@ -63,12 +63,12 @@ impl Applied {
 }
 
 impl App {
-    pub fn node(&self) -> NodeId {
+    pub(crate) fn node(&self) -> NodeId {
         self.board().me
     }
 
     /// The roster and programs as they are now.
-    pub fn cluster(&self) -> Arc<Cluster> {
+    pub(crate) fn cluster(&self) -> Arc<Cluster> {
         self.board().cluster()
     }
 
@@ -90,7 +90,7 @@ impl App {
     /// Queues `changes`, to be logged in order, each as a step. Waits only while the queue is full,
     /// and then cancelling it queues nothing. If `urgent`, the block closes early so that the
     /// confirmation comes sooner.
-    pub async fn submit(
+    pub(crate) async fn submit(
         &self,
         changes: Vec<Change>,
         author: Option<Author>,
@@ -158,7 +158,7 @@ impl App {
 impl Ticket {
     /// Waits until the batch is durable on this node. That takes no peer, so it happens in a
     /// partition too. Cancel-safe.
-    pub async fn logged(&mut self) -> Result<Applied, Refusal> {
+    pub(crate) async fn logged(&mut self) -> Result<Applied, Refusal> {
         if let Some(applied) = &self.applied {
             return applied.clone();
         }
@@ -173,7 +173,7 @@ impl Ticket {
     }
 
     /// Waits until witnesses hold the batch and it is sealed, so that it survives the loss of this node's disk.
-    pub async fn confirmed(mut self) -> Result<Applied, Refusal> {
+    pub(crate) async fn confirmed(mut self) -> Result<Applied, Refusal> {
         let applied = self.logged().await?;
         self.confirmed.await.map_err(|_| started_over()).map(|()| applied)
     }

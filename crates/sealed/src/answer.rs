@@ -380,7 +380,7 @@ impl Answer {
 
     /// False if the node has only served bad pages, and the answer shows nothing of its log. Whether it
     /// is caught at that depends on who was asked for the pages.
-    pub fn is_affected_by(&self, Accusation { node, offence, .. }: &Accusation) -> bool {
+    pub(crate) fn is_affected_by(&self, Accusation { node, offence, .. }: &Accusation) -> bool {
         !OFFENCES_IN_SERVING.contains(&offence.as_str())
             || self.question.node.as_ref() == Some(node)
             || self.nodes.iter().take(self.tuples.len()).any(|holder| holder == node)

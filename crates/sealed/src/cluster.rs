@@ -30,8 +30,8 @@ pub struct Cluster {
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("the program in roster version {version} is invalid: {error}")]
 pub struct BadProgram {
-    pub version: u32,
-    pub error: ParseError,
+    pub(crate) version: u32,
+    pub(crate) error: ParseError,
 }
 
 impl Cluster {

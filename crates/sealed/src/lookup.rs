@@ -99,12 +99,12 @@ impl<'a> Reader<'a> {
         self.note(self.log.placed(position), || Lookup::Record { position })
     }
 
-    pub fn is_flush(&self, position: Position) -> Read<bool> {
+    pub(crate) fn is_flush(&self, position: Position) -> Read<bool> {
         self.flushes(position..position.saturating_add(1)).next().transpose().map(|it| it.is_some())
     }
 
     /// The positions of the flushes in a span. It ends after its first error.
-    pub fn flushes(&self, span: Range<Position>) -> impl Iterator<Item = Read<Position>> {
+    pub(crate) fn flushes(&self, span: Range<Position>) -> impl Iterator<Item = Read<Position>> {
         let mut rest = span;
         let in_next_leaf = move || {
             let (position, end) = (rest.start, rest.end);
@@ -117,7 +117,7 @@ impl<'a> Reader<'a> {
         std::iter::from_fn(in_next_leaf).flatten_ok()
     }
 
-    pub fn record_under(&self, key: &[u8], position: Position) -> Read<Record> {
+    pub(crate) fn record_under(&self, key: &[u8], position: Position) -> Read<Record> {
         let read = self.log.record_under(key, position);
         self.note(read, || {
             let block = self.log.block_at(position).ok().filter(|block| block.is_filed);
@@ -128,7 +128,12 @@ impl<'a> Reader<'a> {
     }
 
     /// As `standing`, for a record that the index has under `key`. It reads as `record_under` does.
-    pub fn standing_under(&self, key: &[u8], position: Position, as_of: Position) -> Read<Record> {
+    pub(crate) fn standing_under(
+        &self,
+        key: &[u8],
+        position: Position,
+        as_of: Position,
+    ) -> Read<Record> {
         let copy =
             self.note(self.log.copy(position, as_of), || Lookup::Standing { position, as_of });
         copy?.map_or_else(|| self.record_under(key, position), Ok)
@@ -150,7 +155,7 @@ impl<'a> Reader<'a> {
         self.note(self.log.bounds_by_time(time), || Lookup::BlockByTime { time })
     }
 
-    pub fn position_after(&self, time: Time) -> Read<Position> {
+    pub(crate) fn position_after(&self, time: Time) -> Read<Position> {
         self.note(self.log.position_after(time), || Lookup::PositionAfter { time })
     }
 
@@ -193,7 +198,7 @@ impl<'a> Reader<'a> {
         self.note(self.log.last_change(key, before, not_before), lookup)
     }
 
-    pub fn last_changes(
+    pub(crate) fn last_changes(
         &self,
         prefix: &[u8],
         before: Position,

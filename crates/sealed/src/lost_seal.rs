@@ -29,7 +29,7 @@ pub struct LostSeal {
 
 impl LostSeal {
     /// How much later one node's row can end than another's in the same seal.
-    pub const KEPT_SLACK_MS: u64 = 2_000;
+    pub(crate) const KEPT_SLACK_MS: u64 = 2_000;
 
     pub fn of(lost: &Header, later: &Excerpt) -> Self {
         let kept = later.row.as_ref().map(|row| row.head.body.closed);

@@ -21,7 +21,7 @@ impl Folder {
         Self::on(Arc::new(RealDisk), &std::path::absolute(path)?)
     }
 
-    pub fn on(disk: Arc<dyn Disk>, path: &Path) -> io::Result<Self> {
+    pub(crate) fn on(disk: Arc<dyn Disk>, path: &Path) -> io::Result<Self> {
         make_durably(&*disk, path).map_err(|error| described(error, "make", path))?;
         let lock = disk.lock(path).map_err(|error| match error.kind() {
             ErrorKind::WouldBlock => {
@@ -86,12 +86,12 @@ impl Folder {
     }
 
     /// See [`Disk::has_room`].
-    pub fn has_room(&self) -> bool {
+    pub(crate) fn has_room(&self) -> bool {
         self.disk.has_room(&self.path)
     }
 
     /// See [`Disk::has_ample_room`].
-    pub fn has_ample_room(&self) -> bool {
+    pub(crate) fn has_ample_room(&self) -> bool {
         self.disk.has_ample_room(&self.path)
     }
 

@@ -30,7 +30,7 @@ pub(super) struct Sealed {
 
 impl Remote {
     /// Has the gateway run the question, and checks its proof.
-    pub async fn ask_for_proof(&self, question: &Question) -> Result<Answered, RemoteError> {
+    pub(crate) async fn ask_for_proof(&self, question: &Question) -> Result<Answered, RemoteError> {
         self.asked.fetch_add(1, Relaxed);
         let (Proven { proof, hints, stats }, sealed) = match self.prove_in_parts(question).await {
             Ok(Some(reply)) => reply,

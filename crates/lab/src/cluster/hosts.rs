@@ -51,7 +51,7 @@ impl Hosts {
 
     /// Free ports on this machine, as `machines` loopback addresses that no other cluster is
     /// likely to draw. Where only 127.0.0.1 is loopback, that is the one machine.
-    pub fn local(machines: u8, nodes: usize) -> Result<Self> {
+    pub(crate) fn local(machines: u8, nodes: usize) -> Result<Self> {
         let mut rng = rand::rng();
         for _ in 0..100 {
             let [a, b] = [rng.random_range(1..=254), rng.random()];
@@ -95,7 +95,7 @@ impl Hosts {
         Ok(read_key(&path)?)
     }
 
-    pub fn contains(&self, host: &str) -> bool {
+    pub(crate) fn contains(&self, host: &str) -> bool {
         self.0.iter().any(|(other, _)| other == host)
     }
 }

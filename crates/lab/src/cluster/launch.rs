@@ -83,7 +83,7 @@ impl Lab {
     }
 
     /// Kills nodes without warning, wherever they run.
-    pub async fn kill(&self, nodes: &[NodeId]) -> Result<()> {
+    pub(crate) async fn kill(&self, nodes: &[NodeId]) -> Result<()> {
         let (local, remote): (Vec<_>, Vec<_>) =
             nodes.iter().partition(|&&node| self.is_local(node));
         let names: Vec<_> = local.into_iter().map(|node| self.name(node)).collect();

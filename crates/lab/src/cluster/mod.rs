@@ -68,7 +68,7 @@ impl Lab {
         }
     }
 
-    pub async fn status(&self, node: NodeId) -> Result<Status> {
+    pub(crate) async fn status(&self, node: NodeId) -> Result<Status> {
         match self.call(node, &Request::Status).await? {
             Response::Status(status) => Ok(*status),
             _ => bail!("{} gave no status", self.name(node)),
@@ -89,7 +89,7 @@ impl Lab {
         tuples.iter().map(change).collect()
     }
 
-    pub async fn apply(&self, node: NodeId, changes: Vec<Change>) -> Result<Time> {
+    pub(crate) async fn apply(&self, node: NodeId, changes: Vec<Change>) -> Result<Time> {
         let request = Request::Write { changes, why: String::new() };
         let started = Instant::now();
         loop {
@@ -104,7 +104,7 @@ impl Lab {
     }
 
     /// Waits until `node` knows of a seal whose horizon covers `time`.
-    pub async fn sealed(&self, node: NodeId, time: Time) -> Result<()> {
+    pub(crate) async fn sealed(&self, node: NodeId, time: Time) -> Result<()> {
         let covers = async || {
             Ok(self.seal(node, None).await?.is_some_and(|seal| seal.header.horizon >= time))
         };
@@ -112,7 +112,7 @@ impl Lab {
     }
 
     /// The latest seal that `node` can get, if it is higher than `after`. Unchecked.
-    pub async fn seal(&self, node: NodeId, after: Option<u64>) -> Result<Option<Seal>> {
+    pub(crate) async fn seal(&self, node: NodeId, after: Option<u64>) -> Result<Option<Seal>> {
         match self.call(node, &Request::Seal { after }).await? {
             Response::Seal(seal) => Ok(seal.map(|seal| *seal)),
             _ => bail!("{} gave no seal", self.name(node)),
@@ -120,7 +120,7 @@ impl Lab {
     }
 
     /// Runs `task` for many nodes at once, and gives the results in order.
-    pub async fn each<T, F: Future<Output = T>>(
+    pub(crate) async fn each<T, F: Future<Output = T>>(
         &self,
         nodes: &[NodeId],
         task: impl FnMut(NodeId) -> F,

@@ -77,7 +77,7 @@ pub struct Blueprint {
 }
 
 impl Plan {
-    pub fn read(dir: &Dir) -> Result<Self> {
+    pub(crate) fn read(dir: &Dir) -> Result<Self> {
         let path = Self::path(dir);
         let folder = dir.path().display();
         ensure!(

@@ -70,7 +70,11 @@ impl Lab {
     }
 
     /// The same, but a lost task may come back. It does once a link that starved nodes have reset is up again.
-    pub async fn finish_despite_resets(&self, coordinator: NodeId, job: &str) -> Result<Progress> {
+    pub(crate) async fn finish_despite_resets(
+        &self,
+        coordinator: NodeId,
+        job: &str,
+    ) -> Result<Progress> {
         self.await_job(coordinator, job, STALL).await
     }
 
@@ -104,7 +108,7 @@ impl Lab {
     }
 
     /// Whether so many tasks of a job have their outputs within `patience`.
-    pub async fn finishes(
+    pub(crate) async fn finishes(
         &self,
         coordinator: NodeId,
         job: &str,

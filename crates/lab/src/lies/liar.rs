@@ -67,7 +67,7 @@ impl Liar {
     }
 
     /// From now on the node tells this lie, as well as any earlier ones.
-    pub fn tell(&self, lie: Lie) {
+    pub(crate) fn tell(&self, lie: Lie) {
         let mut mind = self.0.mind.lock();
         let aim = Aim::of(mind.cluster.latest_program(), &lie);
         mind.stories.push((lie.kind, aim, lie.kind.story()));
@@ -75,18 +75,18 @@ impl Liar {
     }
 
     /// The lies that it has told, up to a limit.
-    pub fn told(&self) -> Vec<Told> {
+    pub(crate) fn told(&self) -> Vec<Told> {
         self.0.mind.lock().told.clone()
     }
 
     /// Those of `positions` at which it logged a false record.
-    pub fn forged(&self, positions: &[Position]) -> Vec<Position> {
+    pub(crate) fn forged(&self, positions: &[Position]) -> Vec<Position> {
         let forged = &self.0.mind.lock().forged;
         positions.iter().copied().filter(|&position| forged.contains(position)).collect()
     }
 
     /// What it makes of the response that a correct node gives an operator.
-    pub fn answer(&self, request: &Request, response: Response) -> Reply {
+    pub(crate) fn answer(&self, request: &Request, response: Response) -> Reply {
         let mut reply = Reply::Now(response);
         if let Reply::Now(Response::Faults { evidence, total }) = &mut reply
             && self.is_lying()

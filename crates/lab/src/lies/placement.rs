@@ -30,7 +30,7 @@ impl Placement {
     }
 
     /// Picks `count` nodes, the principal liar of each group first.
-    pub fn draw(
+    pub(crate) fn draw(
         self,
         rosters: &Rosters,
         neighbours: impl Fn(NodeId) -> Vec<NodeId>,

@@ -29,7 +29,7 @@ impl Jobs {
     }
 
     /// The jobs to submit, if each node of the fleet is to record about `events` more.
-    pub fn step(&mut self, events: f64) -> Vec<Job> {
+    pub(crate) fn step(&mut self, events: f64) -> Vec<Job> {
         self.owed += events / EVENTS_PER_JOB;
         let count = self.owed as usize;
         self.owed = self.owed.fract();

@@ -51,7 +51,7 @@ impl Load {
     }
 
     /// Goes on at another rate, unless that calls for other prefixes.
-    pub fn retune(&mut self, plan: &Plan, rate: u32) -> bool {
+    pub(crate) fn retune(&mut self, plan: &Plan, rate: u32) -> bool {
         let same_prefixes = rate > 0 && prefix_count(plan, rate) == prefix_count(plan, self.rate);
         if same_prefixes {
             self.rate = rate;
@@ -59,17 +59,17 @@ impl Load {
         same_prefixes
     }
 
-    pub fn is_filling(&self) -> bool {
+    pub(crate) fn is_filling(&self) -> bool {
         self.routes.is_filling()
     }
 
-    pub fn next_deadline(&self) -> Time {
+    pub(crate) fn next_deadline(&self) -> Time {
         let for_100_events = 100_000 / u64::from(self.rate.max(1));
         self.stepped.plus_ms(for_100_events.clamp(*STEP_MS.start(), *STEP_MS.end()))
     }
 
     /// The inputs and jobs that have fallen due.
-    pub fn step(&mut self, now: Time, program: &Program) -> (Vec<Change>, Vec<Job>) {
+    pub(crate) fn step(&mut self, now: Time, program: &Program) -> (Vec<Change>, Vec<Job>) {
         // A clock that steps back must not stall the load.
         self.stepped = self.stepped.min(now);
         if now < self.next_deadline() {
@@ -86,16 +86,16 @@ impl Load {
     }
 
     /// Ends the load, with the inputs that put back the prefixes and links that are away.
-    pub fn stop(mut self, program: &Program) -> Vec<Change> {
+    pub(crate) fn stop(mut self, program: &Program) -> Vec<Change> {
         changes(self.routes.settle(), program)
     }
 
-    pub fn count(&mut self, tally: Tally) {
+    pub(crate) fn count(&mut self, tally: Tally) {
         self.tally += tally;
     }
 
     /// What was counted since the last call.
-    pub fn take_tally(&mut self) -> Tally {
+    pub(crate) fn take_tally(&mut self) -> Tally {
         let tally = std::mem::take(&mut self.tally);
         Tally { filling: tally.filling || self.is_filling(), ..tally }
     }

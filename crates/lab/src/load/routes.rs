@@ -76,12 +76,12 @@ impl Routes {
         }
     }
 
-    pub fn is_filling(&self) -> bool {
+    pub(crate) fn is_filling(&self) -> bool {
         self.originated < self.prefixes.len()
     }
 
     /// This node's inputs, if each node of the fleet is to record about `events` more.
-    pub fn step(&mut self, now: Time, events: f64, pace: f64) -> Vec<Input> {
+    pub(crate) fn step(&mut self, now: Time, events: f64, pace: f64) -> Vec<Input> {
         let mut inputs = Vec::new();
         if self.is_filling() {
             self.owed += events * self.fill_per_event;
@@ -103,7 +103,7 @@ impl Routes {
     }
 
     /// The inputs that put back whatever is away.
-    pub fn settle(&mut self) -> Vec<Input> {
+    pub(crate) fn settle(&mut self) -> Vec<Input> {
         let mut inputs = Vec::new();
         self.bring_back(Time(u64::MAX), &mut inputs);
         self.set_link_down(None, &mut inputs);

@@ -33,12 +33,12 @@ impl Scheduler {
     }
 
     /// The tables to pass to [`Scheduler::restore`] and [`Scheduler::observe`].
-    pub fn followed(&self) -> Vec<TableId> {
+    pub(crate) fn followed(&self) -> Vec<TableId> {
         self.out.tables.followed()
     }
 
     /// Takes all that stands in the followed tables, in place of whatever was observed before.
-    pub fn restore<'a>(&mut self, now: Time, tuples: impl IntoIterator<Item = &'a Tuple>) {
+    pub(crate) fn restore<'a>(&mut self, now: Time, tuples: impl IntoIterator<Item = &'a Tuple>) {
         self.coordinator.forget_observations(now);
         self.worker.forget_observations();
         for tuple in tuples {
@@ -47,7 +47,7 @@ impl Scheduler {
         self.worker.reconsider_all(now, &mut self.out);
     }
 
-    pub fn observe(&mut self, now: Time, tuple: &Tuple, present: bool) {
+    pub(crate) fn observe(&mut self, now: Time, tuple: &Tuple, present: bool) {
         // What it has chosen since is newer than the echo of its own choice.
         if !self.out.tables.is_choice(tuple.table())
             && let Some(key) = self.learn(now, tuple, present)
@@ -57,38 +57,38 @@ impl Scheduler {
     }
 
     /// Takes a change that the rules turned down.
-    pub fn refused(&mut self, now: Time, change: &Change) {
+    pub(crate) fn refused(&mut self, now: Time, change: &Change) {
         if let Some(Fact::Finish(key, Some(_))) = self.out.tables.read(&change.tuple, true) {
             self.worker.refused(now, key);
         }
     }
 
     /// Starts coordinating `job`. Submitting the same job again changes nothing.
-    pub fn submit(&mut self, now: Time, job: Job) -> Result<(), String> {
+    pub(crate) fn submit(&mut self, now: Time, job: Job) -> Result<(), String> {
         self.coordinator.submit(now, job)
     }
 
     /// Tells the worker how long the tasks of a job run. Other tasks end at once.
-    pub fn stage(&mut self, job: String, run_ms: Vec<(String, u32)>) {
+    pub(crate) fn stage(&mut self, job: String, run_ms: Vec<(String, u32)>) {
         self.worker.stage(job, run_ms);
     }
 
-    pub fn progress(&self, job: &str, name: impl Fn(NodeId) -> String) -> Option<Progress> {
+    pub(crate) fn progress(&self, job: &str, name: impl Fn(NodeId) -> String) -> Option<Progress> {
         self.coordinator.progress(job, name)
     }
 
-    pub fn job_count(&self) -> usize {
+    pub(crate) fn job_count(&self) -> usize {
         self.coordinator.job_count()
     }
 
     /// The inputs and choices to give now, in order.
-    pub fn poll(&mut self, now: Time) -> Vec<Change> {
+    pub(crate) fn poll(&mut self, now: Time) -> Vec<Change> {
         self.coordinator.advance(now, &mut self.out);
         self.worker.advance(now, &mut self.out);
         self.out.take()
     }
 
-    pub fn next_deadline(&self) -> Option<Time> {
+    pub(crate) fn next_deadline(&self) -> Option<Time> {
         self.coordinator.next_deadline().into_iter().chain(self.worker.next_deadline()).min()
     }
 

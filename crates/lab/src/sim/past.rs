@@ -71,13 +71,13 @@ impl Past {
         self.world.wake_application(node);
     }
 
-    pub fn routes(&self, node: NodeId) -> HashMap<IpNet, Route> {
+    pub(crate) fn routes(&self, node: NodeId) -> HashMap<IpNet, Route> {
         let held = self.world.hosts[node.index()].application.held.values();
         held.filter_map(|tuple| as_route(&self.lab.program, tuple)).collect()
     }
 
     /// The plan must fix the number of prefixes.
-    pub fn set_rate(&mut self, rate: u32) {
+    pub(crate) fn set_rate(&mut self, rate: u32) {
         self.loads.iter_mut().for_each(|load| _ = load.retune(&self.lab.plan, rate));
     }
 
@@ -101,7 +101,7 @@ impl Past {
     }
 
     /// Runs the load until `done`, or for `limit_ms`.
-    pub fn wait(&mut self, limit_ms: u64, done: impl Fn(&Self) -> bool) {
+    pub(crate) fn wait(&mut self, limit_ms: u64, done: impl Fn(&Self) -> bool) {
         let end = self.now().plus_ms(limit_ms);
         while !done(self) && self.now() < end {
             self.run(STEP_MS);
@@ -115,7 +115,7 @@ impl Past {
     }
 
     /// The liars of the plan begin. They stop again when the fleet is switched off.
-    pub fn start_lying(&self) {
+    pub(crate) fn start_lying(&self) {
         for host in &self.world.hosts {
             let liar = host.liar.as_ref().and_then(|it| it.lives.last());
             if let Some((liar, lie)) = liar.zip(self.lab.plan.lie_of(host.me)) {
@@ -124,12 +124,17 @@ impl Past {
         }
     }
 
-    pub fn kill(&mut self, nodes: &[NodeId]) {
+    pub(crate) fn kill(&mut self, nodes: &[NodeId]) {
         nodes.iter().for_each(|&node| self.world.host(node).process = None);
     }
 
     /// Starts a job whose tasks are all pinned.
-    pub fn submit(&mut self, coordinator: NodeId, name: &str, workflow: Workflow) -> Result<()> {
+    pub(crate) fn submit(
+        &mut self,
+        coordinator: NodeId,
+        name: &str,
+        workflow: Workflow,
+    ) -> Result<()> {
         for task in workflow.tasks.iter().filter(|task| task.run_ms > 0) {
             let worker = self.world.host(task.worker.context("a task has no worker")?);
             let own = workflow.tasks.iter().filter(|it| it.worker == task.worker);
@@ -142,13 +147,13 @@ impl Past {
         scheduler.submit(now, job).map_err(anyhow::Error::msg)
     }
 
-    pub fn finished_tasks(&self, coordinator: NodeId, job: &str) -> usize {
+    pub(crate) fn finished_tasks(&self, coordinator: NodeId, job: &str) -> usize {
         let scheduler = &self.world.hosts[coordinator.index()].application.scheduler;
         scheduler.progress(job, |node| self.lab.name(node)).map_or(0, |it| it.finished)
     }
 
     /// Runs until `notary` has a seal whose horizon covers `time`.
-    pub fn seal_covering(&mut self, notary: NodeId, time: Time) -> Result<Arc<Seal>> {
+    pub(crate) fn seal_covering(&mut self, notary: NodeId, time: Time) -> Result<Arc<Seal>> {
         let seal = |past: &Self| {
             let seal = past.world.hosts[notary.index()].process.as_ref()?.seal.clone();
             seal.filter(|it| it.horizon() >= time)
@@ -158,7 +163,7 @@ impl Past {
     }
 
     /// What the notaries send for it.
-    pub fn fleet_notes(&self, request: &FleetRequest) -> Vec<Packed> {
+    pub(crate) fn fleet_notes(&self, request: &FleetRequest) -> Vec<Packed> {
         super::asking::notaries(&self.world, &[])(request)
     }
 

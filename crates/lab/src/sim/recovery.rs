@@ -133,7 +133,7 @@ impl World {
     }
 
     #[cfg(test)]
-    pub fn answers(&self, node: NodeId) -> bool {
+    pub(crate) fn answers(&self, node: NodeId) -> bool {
         self.answering(node).is_some()
     }
 

@@ -22,7 +22,7 @@ pub struct Fault {
     /// One sentence, which starts with the node's name.
     pub summary: String,
     /// What the node signed, in words. They cannot all be true.
-    pub statements: Vec<String>,
+    pub(crate) statements: Vec<String>,
     /// The records of the node's log that are shown to be false. Empty where the log is intact
     /// and the lie was told elsewhere, as in a false reply.
     pub disproves: Range<Position>,

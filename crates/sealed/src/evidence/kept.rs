@@ -89,7 +89,7 @@ impl Kept {
     }
 
     /// Only the first in the owner's line count, since the owner names all other keepers itself.
-    pub fn is_from_a_witness(&self, rosters: &Rosters) -> bool {
+    pub(crate) fn is_from_a_witness(&self, rosters: &Rosters) -> bool {
         let duties = rosters.duties_at(self.rollback[0].header.next_roster_version);
         let line = duties.into_iter().flat_map(|it| it.witness_line(self.heads.body.owner));
         line.take(COPIES).any(|witness| witness == self.heads.signer)

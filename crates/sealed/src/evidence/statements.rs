@@ -11,7 +11,7 @@ use super::fault::Finding;
 pub struct Served {
     pub root: Hash,
     /// Covers each page's id and the hash of its content, in the order of the reply.
-    pub digest: Hash,
+    pub(crate) digest: Hash,
 }
 
 impl Served {

@@ -31,7 +31,7 @@ pub struct Span {
     pub from: Time,
     pub to: Time,
     /// A log that ends before this is not read.
-    pub ended_by: Time,
+    pub(crate) ended_by: Time,
 }
 
 /// Only a walk from the rows of a certified seal makes one.

@@ -97,7 +97,7 @@ impl Flat {
         alike.filter(|parts| is_short(&parts[0].book)).flatten().map(|it| it.node).collect()
     }
 
-    pub fn by(&self, node: NodeId) -> impl Iterator<Item = &Noted> {
+    pub(crate) fn by(&self, node: NodeId) -> impl Iterator<Item = &Noted> {
         let at = self.parts.binary_search_by_key(&node, |it| it.node);
         at.into_iter().flat_map(|at| &self.parts[at].entries).map(|it| &it.noted)
     }

@@ -68,7 +68,7 @@ pub struct Belief {
 pub struct UnknownSenders {
     pub node: NodeId,
     pub keys: Pattern,
-    pub span: [Moment; 2],
+    pub(crate) span: [Moment; 2],
     /// In order.
     pub heard: Vec<NodeId>,
 }
@@ -117,12 +117,12 @@ impl Belief {
 
 impl Moment {
     /// Just before the record at a position.
-    pub fn before(view: &View, before: Position) -> Read<Self> {
+    pub(crate) fn before(view: &View, before: Position) -> Read<Self> {
         Ok(Self { before, time: view.log.placed(before)?.time })
     }
 
     /// Just before a record.
-    pub fn at(record: &Record) -> Self {
+    pub(crate) fn at(record: &Record) -> Self {
         Self { before: record.position, time: record.time }
     }
 }
@@ -149,7 +149,7 @@ impl Beliefs {
 
     /// The sends that the claim rests on, as the peer has them. If those are few of many, each has keys of its
     /// own: the peer's other keys rest on other nodes, and so on through the whole fleet.
-    pub fn relied_sends(&self, program: &Program) -> SmallVec<[Pattern; 1]> {
+    pub(crate) fn relied_sends(&self, program: &Program) -> SmallVec<[Pattern; 1]> {
         let relied = || self.records.iter().filter(|it| it.is_relied_on);
         let mirrored = |keys: &Pattern| keys.mirrored(self.node);
         let is_few = self.records.len() >= MANY_BELIEFS.max(2 * relied().count());

@@ -53,7 +53,7 @@ pub struct Replay {
     /// The records that the claim is about, in order. An interval has none.
     pub steps: Vec<Replayed>,
     /// For a cell: which of those rest on which beliefs.
-    pub reads: Option<Box<Reads>>,
+    pub(crate) reads: Option<Box<Reads>>,
 }
 
 pub(super) struct Replayer<'a> {

@@ -65,16 +65,16 @@ pub struct Told {
     pub standing: Option<Vec<Message>>,
     /// For each end of such a session at which a send was on its way: what the receiver acknowledged
     /// about then, and when it says that it did.
-    pub acks: [Vec<(Cursor, Moment)>; 2],
+    pub(crate) acks: [Vec<(Cursor, Moment)>; 2],
 }
 
 #[derive(Debug)]
 pub struct Later {
     pub message: Message,
-    pub time: Time,
-    pub session: Position,
+    pub(crate) time: Time,
+    pub(crate) session: Position,
     /// The first acknowledgement that covers it. Its signature is checked only where it matters.
-    pub ack: Option<Arc<Signed<Commitment>>>,
+    pub(crate) ack: Option<Arc<Signed<Commitment>>>,
 }
 
 /// What a sender's log shows of a session before some position.

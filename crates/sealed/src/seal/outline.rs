@@ -38,7 +38,7 @@ impl Outline {
         Self(entries.collect())
     }
 
-    pub fn hash(&self) -> Hash {
+    pub(crate) fn hash(&self) -> Hash {
         Hash::of_value("seal outline", self)
     }
 
