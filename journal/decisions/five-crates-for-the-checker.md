@@ -57,3 +57,5 @@ grounds of `effects` (an empty fleet). They differ in how the state is loaded, w
 - The rules of observed tables cannot be run forward.
 
 So only the loaders of `why` and `why-not` are worth merging. The plan put that at 1,500 lines.
+
+[A later audit](../runs/an-audit-of-dead-code.md) moved 260 lines out of the kernel, and says where each aim ends.
