@@ -30,6 +30,13 @@ impl Commitment {
         let sent = Span { session, from: until, until, count: 0, hash: Message::hash_all(&[]) };
         Self { to, time, position: until, sent: Some(sent), received: None }
     }
+
+    /// Whether it leaves out something that an `earlier` one acknowledged.
+    pub fn retracts(&self, earlier: &Self) -> bool {
+        earlier.received.is_some_and(|was| {
+            self.received.is_none_or(|it| it.session != was.session || it.until < was.until)
+        })
+    }
 }
 
 impl Statement for Commitment {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use inquest_log::{Batch, Commitment, Entry, ResetReason};
-use inquest_roster::{NodeId, Signed, Time};
+use inquest_roster::{Format, NodeId, Signed, Time};
 
 use super::{Moment, NEVER, Recorder};
 use crate::link::{Envelope, Fit, LinkMessage, MAX_RENEWALS, check_batch, heartbeat_ms};
@@ -108,6 +108,8 @@ impl Recorder {
                 Some(renewal) => {
                     held.insert((renewal.body.time, peer));
                     self.scribe.date(date);
+                    self.keep_retracted_ack(&renewal);
+                    self.links.entry(peer).or_default().receiver.last_ack = Some(renewal.clone());
                     self.scribe.append(Entry::Batch(Box::new(renewal)));
                 }
                 None if self.may_yet_renew(peer, committed, time) => {
@@ -183,10 +185,22 @@ impl Recorder {
         if self.scribe.is_overrun {
             return false;
         }
+        self.keep_retracted_ack(&batch.commitment);
         let is_logged = self.scribe.receive(batch).is_ok();
         self.bar_offender(now);
         self.counters.messages_received += if is_logged { batch.messages.len() as u64 } else { 0 };
         is_logged
+    }
+
+    /// Logs the last batch's acknowledgement again if the `next` retracts it. A reader then finds it without
+    /// reading every batch.
+    fn keep_retracted_ack(&mut self, next: &Signed<Commitment>) {
+        if self.scribe.cluster.rosters().has_format(self.scribe.version, Format::Fifth)
+            && let Some(link) = self.links.get_mut(&next.signer)
+            && let Some(last) = link.receiver.last_ack.take_if(|it| next.body.retracts(&it.body))
+        {
+            self.scribe.append(Entry::Ack(Box::new(last)));
+        }
     }
 
     pub(super) fn bar_offender(&mut self, now: Moment) {

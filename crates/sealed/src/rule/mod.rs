@@ -13,6 +13,7 @@
 //! A [`cell`] is one claim about many steps of a block. `inquest_proof::confront` settles by signatures
 //! the accounts that differ from their senders' logs.
 
+mod acks;
 mod beliefs;
 mod cell;
 mod cursors;
@@ -23,6 +24,7 @@ mod timeline;
 mod told;
 mod versions;
 
+pub use acks::{acked_by, first_ack};
 pub use beliefs::{Beliefs, Doubts, Moment, UnknownSenders};
 pub use cell::MAX_CELL_STEPS;
 pub use cursors::Cursors;
@@ -30,9 +32,7 @@ pub use difference::{Replayed, is_claim};
 pub use replay::Replay;
 pub use session::{Session, held_early, last_reset, latest_acks};
 pub(crate) use timeline::Listings;
-pub use told::{
-    InSession, Sends, Told, Window, acked_by, earliest_send, first_ack, is_quiet, message_under,
-};
+pub use told::{InSession, Sends, Told, Window, earliest_send, is_quiet, message_under};
 pub(crate) use told::{Later, Progress};
 pub(crate) use versions::outdated;
 

@@ -1,36 +1,18 @@
 //! Clause 1, at the sender: what it sent on some keys, and what the receiver acknowledged.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use inquest_log::{
-    Commitment, Cursor, Entry, Key, LinkKey, Message, Reach, Read, Record, Unread, Version,
-};
+use inquest_log::{Commitment, Cursor, Key, LinkKey, Message, Read, Record, Unread, Version};
 use inquest_roster::{Format, Incarnation, NodeId, Position, Signed, Time};
 use inquest_rules::{Cause, Pattern};
 use serde::{Deserialize, Serialize};
 
 use super::Moment;
+use super::acks::{ack_in, acked_by, first_ack};
 use crate::history::all_versions;
 use crate::rule::latest_acks;
 use crate::view::message_out;
 use crate::{Scope, View};
-
-/// For how long after a moment an acknowledgement from before it is looked for. By then a sender
-/// has given up a session that makes no progress.
-const ACK_TRANSIT_MS: u64 = 12_000;
-
-impl crate::Cluster {
-    /// How far past a window the checks of its messages may read: to their receipt, and then to its acknowledgement.
-    pub fn read_past_window_ms(&self) -> u64 {
-        self.longest_transit_under(self.roster().version).saturating_add(ACK_TRANSIT_MS)
-    }
-}
-/// The most acknowledgements from one peer that are read in one block.
-const MAX_ACKS: usize = 100_000;
-/// An acknowledgement mostly comes within one part in so many of a block, or within a few records.
-const FIRST_SHARE: u64 = 8;
-const MIN_SEARCHED: u64 = 256;
 
 /// Some keys and a span of time. Both ends are included.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -320,79 +302,4 @@ impl Progress {
 pub fn message_under(sender: NodeId, key: &[u8], send: &Record) -> Option<Message> {
     send.entry.event().filter(|event| event.tuple.key() == key)?;
     message_out(sender, send)
-}
-
-/// An acknowledgement can arrive after the question's window, and still prove a lie within it.
-pub fn acked_by(time: Time) -> Time {
-    time.plus_ms(ACK_TRANSIT_MS)
-}
-
-/// The first acknowledgement that goes past a cursor, and is in a block that was open by a time.
-pub fn first_ack(
-    view: &View,
-    peer: NodeId,
-    Cursor { session, until }: Cursor,
-    by: Time,
-) -> Read<Option<Signed<Commitment>>> {
-    let (mut from, mut last) = (until, None);
-    while from < view.head.body.end {
-        let block = view.log.block_at(from)?;
-        // By then a sender has given up the session.
-        let version = block.roster_version;
-        let wait_ms = view.cluster.longest_transit_under(version).saturating_add(ACK_TRANSIT_MS);
-        if block.opened >= by || block.opened > *last.get_or_insert(block.closed.plus_ms(wait_ms)) {
-            break;
-        }
-        // A filed block's index is as large as its commitments, so ever longer parts of it are searched.
-        let Range { start, end } = block.positions;
-        let mut length =
-            if block.is_filed { (end - start) / FIRST_SHARE + MIN_SEARCHED } else { end };
-        while from < end {
-            let part = from..end.min(from.saturating_add(length));
-            if let Some(ack) =
-                first_ack_in(view, peer, Cursor { session, until }, part.clone(), block.is_filed)?
-            {
-                return Ok(Some(ack));
-            }
-            (from, length) = (part.end, length.saturating_mul(2));
-        }
-        if block.closed >= by {
-            break;
-        }
-    }
-    Ok(None)
-}
-
-fn first_ack_in(
-    view: &View,
-    peer: NodeId,
-    past: Cursor,
-    part: Range<Position>,
-    is_filed: bool,
-) -> Read<Option<Signed<Commitment>>> {
-    let (reach, mut acks) = (Reach { whole_key: is_filed, ..Reach::ALL }, Vec::new());
-    for key in [LinkKey::Incoming, LinkKey::Acks] {
-        acks.extend(
-            view.log.changes_within(&key.of(peer), part.clone(), MAX_ACKS, reach)?.versions,
-        );
-    }
-    if acks.len() >= MAX_ACKS {
-        return Err(Unread::TooLarge);
-    }
-    acks.sort_by_key(|ack| ack.position);
-    for Version { key, position, .. } in acks {
-        if let Some((ack, acked)) = ack_in(view.log.record_under(&key, position)?.entry)
-            && acked.session == past.session
-            && acked.until > past.until
-        {
-            return Ok(Some(ack));
-        }
-    }
-    Ok(None)
-}
-
-fn ack_in(entry: Entry) -> Option<(Signed<Commitment>, Cursor)> {
-    let (Entry::Batch(ack) | Entry::Ack(ack)) = entry else { return None };
-    let cursor = ack.body.received?;
-    Some((*ack, cursor))
 }

@@ -2,6 +2,7 @@
 
 mod absences;
 mod accuser;
+mod acks;
 mod away;
 mod capacity;
 mod forger;
