@@ -29,7 +29,7 @@ fn flushes(log: &Log) -> Vec<u64> {
 }
 
 #[test]
-fn the_history_of_a_topic_takes_one_leaf() {
+fn the_history_of_a_topic_takes_one_leaf_and_one_of_the_sequence_for_each_record() {
     let mut model = Model::new(1, 1 << 20);
     for topic in (0..20).flat_map(|_| 0..250) {
         model.push(input(&[2, 1, topic]));
@@ -39,13 +39,15 @@ fn the_history_of_a_topic_takes_one_leaf() {
         let touched = Touched::new(&model.pages);
         let log = Log::new(&model.head(), &touched);
         let versions = log.changes(&[2, 1, topic], 0..5_000, usize::MAX).unwrap();
-        for version in &versions {
+        let count = |kind| touched.pages().iter().filter(|it| it.content()[0] == kind).count();
+        assert_eq!((versions.len(), count(SEQUENCE)), (20, 0));
+        for (version, read) in versions.iter().zip(1..) {
             let record = log.record_under(&version.key, version.position);
             assert_eq!(record.as_ref(), Ok(&model.records[version.position as usize]));
+            assert!(count(SEQUENCE) <= read);
         }
-        let count = |kind| touched.pages().iter().filter(|it| it.content()[0] == kind).count();
         // The leaf before it shows that the topic does not start there.
-        assert!(versions.len() == 20 && count(FILED) <= 2);
+        assert!(count(FILED) <= 2);
     }
 }
 
