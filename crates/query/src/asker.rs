@@ -355,5 +355,7 @@ pub fn save_answer(answer: &Answer, proof: &Proof, cluster: &Cluster, key: &Secr
         fuller.answer.stats = Stats { nodes: fuller.answer.stats.nodes, ..answer.stats };
         fuller.answer
     });
-    inquest_check::save_answer(fuller.as_ref().unwrap_or(answer), proof, cluster.rosters(), key)
+    let answer = fuller.as_ref().unwrap_or(answer);
+    let trimmed = proof.trimmed(answer, cluster);
+    inquest_check::save_answer(answer, trimmed.as_ref().unwrap_or(proof), cluster.rosters(), key)
 }

@@ -231,3 +231,31 @@ fn cached_pages_of_a_lost_log_change_no_answer() {
         assert_eq!(Answer { stats: cold.stats, ..warm }, cold, "the cache changes the answer");
     }
 }
+
+#[test]
+fn a_trimmed_proof_has_nothing_that_only_other_questions_read() {
+    let (stage, cache) =
+        (random_run(&mut ChaCha8Rng::seed_from_u64(1)), Arc::<FindingsOnly>::default());
+    let ask = |node, cache: Arc<FindingsOnly>| {
+        let subject = Subject::Why { node: id(node), pattern: stage.pattern(ROUTE), change: None };
+        let mut walk = stage.start(stage.question(subject)).with_cache(cache);
+        let live = walk.run(|source, request| {
+            let node = &stage.nodes[source.index()];
+            Some(serve(&stage.cluster, &node.signer, &node.pages, request))
+        });
+        let (answer, proof) = (live.answer, walk.proof());
+        let trimmed = proof.trimmed(&answer, &stage.cluster).unwrap();
+        let offline = trimmed.check(&stage.cluster).unwrap().answer;
+        assert_eq!(Answer { stats: answer.stats, ..offline }, answer);
+        let other = Answer { complete: !answer.complete, ..answer };
+        assert!(proof.trimmed(&other, &stage.cluster).is_none());
+        [proof, trimmed].map(|it| it.bytes())
+    };
+    let mut spared = 0;
+    for node in [3, 2, 1, 0] {
+        let [[_, alone], [whole, shared]] = [Arc::default(), cache.clone()].map(|it| ask(node, it));
+        assert!(shared <= alone + 16, "{shared} {alone}");
+        spared += whole - shared;
+    }
+    assert!(spared > 0);
+}
