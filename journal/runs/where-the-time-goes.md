@@ -119,7 +119,7 @@ Half of the replies came within 23 ms, 90% within 57 and 99% within 167. That is
 | median machine of the fleet | 39 | 15 | 1 | 1 | 43 | 18 |
 
 **Why the last were last: probably one log that had far more to send.** Half of their wait is for the last tenth of a wave. In the run with debug logs, the eight slowest replies were all from the log of one liar, which tells random lies.
-Each had 1.0 to 1.7 MB and took 350 to 460 ms, from the liar or from a correct witness. Why that log needs so much was not traced. Round trips no longer set the tail.
+Each had 1.0 to 1.7 MB and took 350 to 460 ms, from the liar or from a correct witness. It was [the search for an acknowledgement](../decisions/an-acknowledgement-that-never-came.md). Round trips no longer set the tail.
 
 ## What stands in the way
 
