@@ -8,7 +8,6 @@
 
 | seeds | what breaks |
 |---|---|
-| Any fleet of over 16 nodes, since `3ad67b1d`; found by reading | **A regression of P15 against 0.5.0, to be undone before the release.** A lead's trail is no longer checked in full, so a liar on it can go unnamed. [A patch](decisions/leads-from-the-notes.md#a-promise-that-it-narrows) replays traced steps. It does nothing for leads that come from the notes. |
 | `lab up --nodes 2400 --rate 20000 --liars 5`, 5802402, at `fa323597` on 160 machines | `COPIES` listed up to 1,568 logs, and 535 after five minutes. Untraced. The correct nodes that were cut off in that run were [hubs that fell behind](decisions/a-hub-that-falls-behind.md). |
 | The same at `--rate 100`, 5802401, at `3dc6810a` on 36 machines | The fleet recorded over 1,200 events a node a second with every core busy, and went on so for four minutes after `lab rate 0`. Links kept resetting, and the horizon was up to 60 s behind. [Traced in part](decisions/a-hub-that-falls-behind.md#wrong-guesses), and not run again. |
 | sequences 57103193, 57103010, 57104291, 57104894 | A second `recover` doubts a sound node's downtime. Two writes need `--trust-tail` although a witness has kept its disk. `COPIES` lists a retired log that is whole. [None is a silent loss.](runs/data-safety-on-format-5.md#5000-fresh-sequences) |

@@ -16,15 +16,15 @@ Trials on the notes already decided when the search for leads could stop. So the
 
 ## The decision
 
-1. **In a fleet of over 16 nodes, leads come straight from those trials.** Each takes one lookup, which shows that the log has the noted change.
-2. **If they do not account for the asked node, they run for the same key at the liar.** That ends the search if the liar's values took the model's way. If not, only its latest news is read.
-3. **A trail that can only give a lead is traced, and not shown.** Each record must follow from what it cites, and each receive match its send. Where that fails, the trail is shown and checked in full.
+Steps 1 to 3 dropped a check, and were [undone](#a-promise-that-it-narrowed). The logs are searched for leads in a fleet of any size, and the notes only add to that.
+
+1. *In a fleet of over 16 nodes, leads came straight from those trials.* Each took one lookup, which showed that the log has the noted change.
+2. **If the trials do not account for the asked node, they run for the same key at the liar.** That adds leads. *It also ended the search if the liar's values took the model's way.*
+3. *A trail that could only give a lead was traced, and not shown.* Each record had to follow from what it cites, and each receive to match its send.
 4. **A dead value counts as no value.** If correct nodes would have had none, the causes are what took theirs away. The dead value must name a node with such a change, and no node whose withdrawal seems to do nothing.
    Otherwise false notes may hide the way that it came, and the logs are read as before. They also are for a cause that neither value has passed,
    for a change that would have ended the old value by itself, and for one that may have altered the dead value.
 5. **An account whose sender has yet to reply asks only about its ends and its resets.** A dispute asks for the sender's last word and the receiver's batch in one wave.
-
-Small fleets still search the logs first, because a lead's trail says who told the liar and costs little there.
 
 ## What each step gained
 
@@ -42,20 +42,33 @@ The saved answers of 277, 223 and 27 trips took 9, 7 and 6 tries offline, where 
 
 ## What it costs
 
-A lead in a large fleet has no trail, so the screen does not say who told the liar. A liar on the way to it is no longer named, unless its record does not follow from what it cites.
+A lead that only the trials find has no trail, so the screen does not say who told the liar.
 An answer beside a liar runs one more set of trials. If all trails of a dead value are broken, its withdrawal is a lead, where a comparison could sometimes verify it.
 
-## A promise that it narrows
+## A promise that it narrowed
 
-0.5.0 checked each lead's trail in full. Above 16 nodes, two kinds of liar now go unnamed:
+0.5.0 checked each lead's trail in full. With steps 1 to 3, a liar went unnamed if it was on the way to a lead from the notes, or on a traced trail with records that follow from what they cite.
+That narrowed P15. No test noticed, because the judges ask for the lead and not for the liars on its way.
 
-| where the liar is | against P15 | mend |
-|---|---|---|
-| On a traced trail (step 3), with records that follow from what they cite | Its log is read, so this narrows the promise. | [This patch](replay-traced-steps.patch) replays each derived step, all in one wave after the trace. |
-| On the way to a lead from the notes (steps 1 and 2) | That way is not read, so the wording holds, but 0.5.0 named it. | None is written. The way would have to be traced first. |
+| option | why not |
+|---|---|
+| Replay the traced steps in one wave | It does not show the false step or search behind it, and does nothing for leads from the notes. |
+| Check only the way that the notes give | A liar draws the news off that way, which is where 0.5.0 would have met it. |
+| End the search once each lead from the notes has one trail | A lead has several. In one answer, a second liar was only on a later one. |
+| Follow only the first news at each liar, until that fails | It saved 0.2 of 13.9 trips. |
+| **The search of 0.5.0, in any fleet** | Chosen. It follows the same trails, and so names the same liars. |
 
-The patch is not applied. With it, the 30 tests in `leads` and `hunts` pass. No test shows that it names such a liar, and its cost is not measured.
-Expect a wave for the replays, one for their peers, and those peers' logs. It does not show the false step, or search behind it.
+`lab bench cost --cold --rate 10 --window-s 30`, 67 `why`s on each fleet, with steps 1 to 3 and without. Each figure is a mean and a maximum. CPU was not compared, since the machine was saturated.
+
+| nodes, seed | answers | trips | logs | proof, MB |
+|---|---|---|---|---|
+| 200, 1 | all | 6.8, 16; 7.3, 16 | 79, 151; 83, 177 | 0.87, 2.2; 0.93, 2.2 |
+| 300, 2 | all | 7.5, 14; 7.7, 13 | 99, 183; 100, 183 | 1.41, 5.1; 1.42, 5.1 |
+| 200, 3, where a hub lies | all | 8.0, 19; 10.9, 45 | 82, 187; 89, 192 | 1.34, 6.9; 1.55, 6.9 |
+| | the 27 with no verified cause | 8.7, 17; 13.9, 45 | 121, 187; 131, 192 | 1.87, 3.6; 2.18, 4.6 |
+
+On the last fleet, 7 of 100 answers name a liar again. Three fleets of 48 nodes with nine liars each were recorded by 0.5.0, and both builds were asked the same 600 questions.
+No answer lacked a liar, a cause or a lead that 0.5.0 had. That is weak evidence: with steps 1 to 3, none of them lacked a liar either, and three lacked a lead. `lead_trails.rs` stages the liars.
 
 ## Three wrong answers
 

@@ -315,21 +315,12 @@ impl<'w> Graph<'w> {
     fn follow_unmodelled(
         &mut self,
         causes: &mut Causes,
-        (node, position): Place,
+        end: Place,
         (last, is_sound): (usize, bool),
         during: RangeInclusive<Time>,
     ) -> Option<()> {
-        let (mut end, mut has_failed) = ((node, position), false);
-        if self.is_in_large_fleet() {
-            let skipped = self.skip_trail(end, last)?;
-            if skipped.has_failed {
-                (end, has_failed) = (skipped.rest, true);
-            } else if self.places_of_causes().contains(&skipped.rest) {
-                return None;
-            }
-        }
         let (aside, trail) = self.trail_aside(end).filter(|_| self.wanted.is_empty())?;
-        if has_failed || !aside.gaps.is_empty() || aside.first_doubt(&trail).is_some() {
+        if !aside.gaps.is_empty() || aside.first_doubt(&trail).is_some() {
             let (Ok(mut way) | Err(mut way)) = self.add_way(vec![(end, &[])], last, false);
             way.extend(self.trail_from(*way.get(1)?).into_iter().skip(1));
             causes.cut_short.extend(self.first_doubt(&way).map(|_| way));

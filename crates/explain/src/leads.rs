@@ -1,14 +1,12 @@
 //! Leads: what lies behind a false step or a gap.
 //!
-//! A lead is authentic, but nothing shows that it was the cause. There are two ways to find one.
+//! A lead is authentic, but nothing shows that it was the cause. A liar can cite anything, so nothing that it cites is
+//! followed. The rules say which keys the message that it signed depends on. The search reads the last burst that each
+//! sender told that node on those keys within 5 s, and the node's own inputs and resets of the last second. Each trail
+//! from there is shown and checked in full, which names the liars on it.
 //!
-//! [Trials on the fleet's notes](tried) give the changes that correct nodes would have acted on. In a large fleet they come
-//! first, and mostly settle it.
-//!
-//! Otherwise the logs are searched. A liar can cite anything, so nothing that it cites is followed. The rules say
-//! which keys the message that it signed depends on. The search reads the last burst that each sender told that node
-//! on those keys within 5 s, and the node's own inputs and resets of the last second. It ends once the causes and
-//! leads give what correct nodes would have settled at.
+//! It ends once the causes and leads give what correct nodes would have settled at. If they never do,
+//! [trials on the fleet's notes](tried) add the rest.
 
 mod absent;
 mod history;
@@ -28,7 +26,6 @@ use inquest_rules::{Cause, Pattern, Tuple, Value};
 use inquest_sealed::view::message_in;
 use itertools::Itertools;
 
-use self::tried::Left;
 use crate::differences::HonestRun;
 use crate::draft::is_self_reported;
 use crate::graph::Graph;
@@ -105,7 +102,7 @@ impl<'w> Graph<'w> {
                 self.seek_leads(&mut None);
             }
             match lawful.as_deref_mut().zip(self.root) {
-                Some((runs, root)) => _ = self.add_leads_of(runs, root),
+                Some((runs, root)) => self.add_leads_of(runs, root),
                 None => _ = self.add_leads_beside_liars(),
             }
         }
@@ -113,7 +110,7 @@ impl<'w> Graph<'w> {
         self.find_noted_leads(lawful.as_deref_mut().unwrap_or_default());
     }
 
-    /// True if the fleet's notes have given all that there are.
+    /// True if a why-not has a cure, and needs none.
     fn seek_leads(&mut self, lawful: &mut Option<Vec<HonestRun<'w>>>) -> bool {
         let ways = self.trails.others.iter().flat_map(|causes| &causes.cut_short);
         let trails: Vec<_> = self.trails.from.values().chain(ways).cloned().collect();
@@ -124,6 +121,7 @@ impl<'w> Graph<'w> {
         if self.vertices.iter().any(is_faulty) && self.needs_no_leads() {
             return true;
         }
+        self.ask_ahead_at_liars(&due.breaks);
         let hidden = self.hidden_news().unwrap_or_default().into_iter().chain(self.ended_offers());
         let mut starts =
             VecDeque::from_iter(hidden.map(|(node, send, under)| (node, send, under, 0)));
@@ -135,8 +133,7 @@ impl<'w> Graph<'w> {
             }
         }
         self.add_kept(&mut due.owed);
-        let under = due.breaks.front().map(|it| it.under).or(starts.front().map(|it| it.2));
-        if under.is_none() && due.owed.is_empty() {
+        if starts.is_empty() && due.breaks.is_empty() && due.owed.is_empty() {
             return false;
         }
         // Under a loop, trials mostly end the search before it begins. They run once nothing is lacking.
@@ -147,14 +144,7 @@ impl<'w> Graph<'w> {
         *lawful = self.lawful_runs().filter(|runs| runs.iter().any(|it| it.since <= oldest));
         if self.wanted.len() > wanted {
             return false;
-        } else if let Some((runs, under)) = lawful.as_deref_mut().zip(under)
-            && self.is_in_large_fleet()
-            && !runs.iter().any(|it| it.is_off_the_logs)
-            && self.add_leads_of(runs, under)
-        {
-            return true;
         }
-        self.ask_ahead_at_liars(&due.breaks);
         self.search_logs(starts, due, known, lawful);
         false
     }
@@ -167,7 +157,6 @@ impl<'w> Graph<'w> {
         known: usize,
         lawful: &mut Option<Vec<HonestRun<'w>>>,
     ) {
-        let is_large = self.is_in_large_fleet();
         // What a liar ignored in a hunt has a long trail, and is seldom needed after the others.
         let mut ignored =
             if self.ends_in_a_hunt() { std::mem::take(&mut starts) } else { VecDeque::new() };
@@ -175,26 +164,14 @@ impl<'w> Graph<'w> {
         let goes_by_time = lawful.is_some() && self.ends_in_a_hunt();
         let (mut followed, mut seen) = (HashSet::default(), HashSet::default());
         let (mut earlier_looks, mut news) = (0, HashMap::default());
-        let mut liars = HashSet::default();
         loop {
-            while let Some((mut node, mut position, under, mut transit_ms)) = starts.pop_front() {
+            while let Some((node, position, under, transit_ms)) = starts.pop_front() {
                 if self.has_all_leads(known, lawful) {
                     return;
                 } else if !followed.insert((node, position)) {
                     continue;
                 } else if followed.len() > MAX_TRAILS {
                     return self.stop_looking(self.vertices[under].id.node(), under);
-                }
-                if is_large {
-                    let Some(skipped) = self.skip_trail((node, position), under) else { continue };
-                    // It only echoes a liar that has been looked behind.
-                    if skipped.has_failed
-                        && skipped.nodes.last().is_some_and(|it| liars.contains(it))
-                    {
-                        continue;
-                    }
-                    (node, position) = skipped.rest;
-                    transit_ms = transit_ms.saturating_add(skipped.transit_ms);
                 }
                 let Some(trail) = self.follow_lead(node, position, under) else {
                     news.get(&(node, position)).inspect(|&&it| self.ask_for_delivery(node, it));
@@ -239,14 +216,10 @@ impl<'w> Graph<'w> {
                 } else if earlier_looks > MAX_EARLIER_LOOKS {
                     return self.gap(at.node, Some(at.under), GapReason::Limit(TOO_LONG));
                 }
-                let is_untried = !is_earlier && lawful.is_none();
-                let left = if is_untried { self.add_leads_at_liar(&at) } else { Left::All };
-                liars.extend(at.dates.map(|_| at.node));
-                if left == Left::Nothing {
-                    continue;
+                if !is_earlier && lawful.is_none() {
+                    self.add_leads_at_liar(&at);
                 }
-                let is_all = is_earlier || left == Left::LatestNews;
-                let further = if is_all { &mut Due::default() } else { &mut due };
+                let further = if is_earlier { &mut Due::default() } else { &mut due };
                 let reached = self.reached(&at, further).into_iter();
                 news.extend(reached.clone().map(|(node, it)| ((node, it.position), it)));
                 starts

@@ -7,7 +7,6 @@ mod choices;
 mod folds;
 mod grounds;
 mod links;
-mod skip;
 
 use std::collections::{BTreeMap, BTreeSet};
 

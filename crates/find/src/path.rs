@@ -52,8 +52,6 @@ enum Purpose {
     Comparison(TrailQuery),
     /// Only the state that it stands on at the end of the window.
     State,
-    /// Only what set it off.
-    Onset,
 }
 
 impl Hop {
@@ -64,7 +62,6 @@ impl Hop {
             Task::Query(LogQuery::Trail(TrailQuery::Trigger(position))) => {
                 (position, Purpose::Trigger)
             }
-            Task::Query(LogQuery::Trail(TrailQuery::Onset(position))) => (position, Purpose::Onset),
             Task::Query(LogQuery::Trail(TrailQuery::Standing(position))) => {
                 (position, Purpose::State)
             }
@@ -79,8 +76,7 @@ impl Hop {
             return Ok(Vec::new());
         };
         // A change for the worse has come along the path that the receiver had before.
-        let follows_trigger =
-            matches!(purpose, Purpose::Trigger | Purpose::Onset) || frame.follow == Follow::Causes;
+        let follows_trigger = purpose == Purpose::Trigger || frame.follow == Follow::Causes;
         let replaced =
             if follows_trigger { view.standing(event.tuple.key(), position)? } else { None };
         let hop = |(message, is_superseded): (&Record, bool)| {
@@ -155,9 +151,6 @@ impl Hop {
         let tuple = event.tuple.mirrored(view.node());
         let message = Message { tuple, present: event.present, sent_at: send.position };
         let received = Box::new(Received { receiver: self.receiver, message });
-        if self.purpose == Purpose::Onset {
-            return Ok(vec![Task::Query(TrailQuery::HasSent(received, send.time).into())]);
-        }
         let across = |is_trigger| TrailQuery::Across { received: received.clone(), is_trigger };
 
         let (to, closed) = (frame.scope.to, view.head.body.closed);

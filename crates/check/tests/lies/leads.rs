@@ -3,7 +3,7 @@
 //! Each story is one of the incident benchmark's, with a link that resets before or after it. A second fleet
 //! without the liar says whose routes the incident changes.
 
-use inquest_check::{Answer, LogQuery, Subject, Task, TrailQuery};
+use inquest_check::{Answer, Subject};
 use inquest_find::Walk;
 use inquest_roster::Time;
 use inquest_rules::{STANDARD, Tuple, Value};
@@ -103,7 +103,7 @@ fn a_change_that_alters_a_route_which_a_liar_keeps_is_a_cause() {
 
 /// Each of the liars on the way claims a cost of 0.
 #[test]
-fn a_lead_behind_any_number_of_liars_takes_no_search_of_a_large_fleets_logs() {
+fn a_lead_behind_any_number_of_liars_names_them_all() {
     for liars in [&[8][..], &[2, 8], &[2, 4, 6, 8]] {
         let line = (0..10).map(|node| (node, node + 1, 1)).collect_vec();
         let mut stage = Stage::of(17, STANDARD, &line);
@@ -115,11 +115,10 @@ fn a_lead_behind_any_number_of_liars_takes_no_search_of_a_large_fleets_logs() {
         stage.wait(1);
         stage.put(10, "link(r-9, 2)");
         stage.wait(7);
-        let (walk, answer) = why_from(&stage, 10, from);
+        let answer = why_from(&stage, 10, from).1;
         assert!(answer.complete && shows(&answer, &withdrawal), "{answer:#?}");
-        let searches =
-            |task: &Task| matches!(task, Task::Query(LogQuery::Trail(TrailQuery::Recent { .. })));
-        assert_eq!(walk.hints().iter().filter(|it| searches(&it.1)).count(), 0);
+        let is_named = |liar| answer.faults.iter().any(|it| it.node == format!("r-{liar}"));
+        assert!(liars.iter().all(is_named), "{liars:?}: {answer:#?}");
     }
 }
 
@@ -181,7 +180,7 @@ fn a_change_inside_a_long_burst_is_a_lead() {
     assert!(answer.complete && shows(&answer, &rise), "{answer:#?}");
 }
 
-fn why_from(stage: &Stage, node: usize, from: Time) -> (Walk, Answer) {
+pub fn why_from(stage: &Stage, node: usize, from: Time) -> (Walk, Answer) {
     let mut why = stage.question(Subject::Burst { node: id(node), pattern: stage.pattern(ROUTE) });
     why.scope.from = from;
     let (walk, verdict) = stage.walk(why);
@@ -261,7 +260,7 @@ fn mistakes(seed: u64) -> Vec<String> {
     found
 }
 
-fn shows(answer: &Answer, cause: &String) -> bool {
+pub fn shows(answer: &Answer, cause: &String) -> bool {
     answer.root_causes.iter().chain(answer.leads.iter().flatten()).contains(cause)
 }
 

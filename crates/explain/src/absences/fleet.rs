@@ -38,6 +38,12 @@ impl<'w> Graph<'w> {
         floods(self.cluster.program(roster.version)?, roster, keys).then_some(roster)
     }
 
+    /// Whether the asked key can come from any node of a large fleet.
+    pub(crate) fn is_in_large_fleet(&mut self) -> bool {
+        let (node, keys) = self.question.subject.about();
+        node.zip(keys).and_then(|(node, keys)| self.large_fleet(node, keys)).is_some()
+    }
+
     /// The one that a node was under at the end of the window.
     pub(super) fn roster_of(&mut self, node: NodeId) -> Option<&'w Roster> {
         let to = self.question.scope.to;

@@ -51,25 +51,13 @@ impl Graph<'_> {
         let offers = offers.filter(|(beliefs, peer)| beliefs.peer().is_none_or(|it| it == *peer));
         let ends = offers.filter_map(|(beliefs, peer)| {
             let end = self.removal(peer, &beliefs.mirrored(liar), under)?.position?;
-            self.may_give_a_lead((peer, end), liar, under)?.then_some((peer, end, under))
+            self.may_give_a_lead((peer, end), liar)?.then_some((peer, end, under))
         });
         Some(ends.collect())
     }
 
     /// False if a send only echoes the liar, or what set it off is named already or has been undone.
-    fn may_give_a_lead(
-        &mut self,
-        mut send: (NodeId, Position),
-        liar: NodeId,
-        under: usize,
-    ) -> Option<bool> {
-        if self.is_in_large_fleet() {
-            let skipped = self.skip_trail(send, under)?;
-            if skipped.nodes.contains(&liar) {
-                return Some(false);
-            }
-            send = skipped.rest;
-        }
+    fn may_give_a_lead(&mut self, send: (NodeId, Position), liar: NodeId) -> Option<bool> {
         let (mut aside, trail) = self.trail_aside(send)?;
         let mut vertices = trail.iter().map(|&at| &aside.vertices[at]);
         if vertices.any(|it| it.id.node() == liar) {

@@ -1,10 +1,10 @@
-//! Leads that trials on the fleet's notes find. Each takes one lookup in one log, and all go in one wave.
+//! Leads that trials on the fleet's notes add to those that the logs lead to. Each takes one lookup.
 //!
 //! | the trials are about                    | they count if                                                |
 //! |-----------------------------------------|--------------------------------------------------------------|
 //! | the asked key                           | they account for its bursts, or end as its value's way does  |
 //! | that key in a fleet without the liars   | they end with its value                                      |
-//! | that key at a liar on the trail         | always. They end the search if its values took the same way. |
+//! | that key at a liar on the trail         | always                                                       |
 
 use inquest_lookups::{Burst, Finding, LogQuery, QUIET_MS};
 use inquest_proof::Trust;
@@ -16,50 +16,21 @@ use crate::differences::HonestRun;
 use crate::draft::is_self_reported;
 use crate::graph::Graph;
 
-/// What is left to seek in the logs behind a break.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Left {
-    Nothing,
-    /// Another liar may have drawn the node's values off the ways that the trials have.
-    LatestNews,
-    All,
-}
-
 impl<'w> Graph<'w> {
-    /// Adds the changes that some runs take. False if there may be others.
-    pub(super) fn add_leads_of(&mut self, runs: &mut [HonestRun<'w>], under: usize) -> bool {
-        let mut has_all = true;
+    /// Adds the changes that some runs take.
+    pub(super) fn add_leads_of(&mut self, runs: &mut [HonestRun<'w>], under: usize) {
         for run in runs {
             let needed = self.needed_by(run, true);
-            has_all &= needed.is_some_and(|it| self.add_leads(it, under));
+            self.add_leads(needed.unwrap_or_default(), under);
         }
-        has_all
     }
 
     /// Adds what would have changed the asked key at a liar.
-    pub(super) fn add_leads_at_liar(&mut self, at: &Break) -> Left {
-        let Some((burst, ends)) = at.dates.and_then(|_| self.burst_around(at)) else {
-            return Left::All;
-        };
-        let wanted = self.wanted.len();
-        let Some(mut run) = self.run_at(at.under, (burst, &ends), &[]) else {
-            return if self.wanted.len() > wanted { Left::Nothing } else { Left::All };
-        };
-        let held = burst.transition.iter().flat_map(|it| it.before.iter().chain(&it.after));
-        let mut ways = held.map(|it| self.nodes_in(it)).collect_vec();
-        ways.push(at.named.clone());
-        let has_come = |value| {
-            let way =
-                self.nodes_in(value).into_iter().skip_while(|&it| it != at.node).collect_vec();
-            !way.is_empty() && ways.iter().any(|it| it.windows(way.len()).contains(&&way[..]))
-        };
-        let is_telling = run.first.iter().chain(&run.last).any(has_come);
-        let has_all = self.add_leads_of(std::slice::from_mut(&mut run), at.under);
-        match has_all && run.first != run.last && self.is_in_large_fleet() {
-            true if is_telling => Left::Nothing,
-            true => Left::LatestNews,
-            false => Left::All,
-        }
+    pub(super) fn add_leads_at_liar(&mut self, at: &Break) -> Option<()> {
+        let (burst, ends) = at.dates.and_then(|_| self.burst_around(at))?;
+        let run = self.run_at(at.under, (burst, &ends), &[])?;
+        self.add_leads_of(&mut [run], at.under);
+        Some(())
     }
 
     /// Trials with pinned messages see nothing behind those, and no trail leads to a false condition of the
@@ -131,18 +102,16 @@ impl<'w> Graph<'w> {
         Some(changes)
     }
 
-    /// False if some node's notes have a change that its log does not.
-    fn add_leads(&mut self, changes: Vec<(NodeId, Position)>, under: usize) -> bool {
-        let mut are_logged = true;
+    /// A liar's notes can have a change that its log does not.
+    fn add_leads(&mut self, changes: Vec<(NodeId, Position)>, under: usize) {
         for (node, position) in changes {
-            match self.query(node, LogQuery::step(position), Some(under)) {
-                Some(Finding::Step(step)) if is_self_reported(&step.record.entry) => {
-                    self.follow_lead(node, position, under);
-                }
-                found => are_logged &= found.is_none(),
+            if let Some(Finding::Step(step)) =
+                self.query(node, LogQuery::step(position), Some(under))
+                && is_self_reported(&step.record.entry)
+            {
+                self.follow_lead(node, position, under);
             }
         }
-        are_logged
     }
 
     /// The burst whose trials cover a break, with its ends.

@@ -10,7 +10,6 @@ mod fold;
 mod grounds;
 mod hold;
 mod laggard;
-mod onset;
 mod retries;
 mod sends;
 mod silence;
@@ -46,7 +45,6 @@ pub use self::fold::{Fold, PAUSE_MS, is_better};
 use self::grounds::Grounds;
 pub use self::hold::{Hold, HoldQuery};
 pub use self::laggard::Awaited;
-pub use self::onset::Onset;
 pub(super) use self::sends::{changes_sent, real_trigger};
 pub use self::upgrades::Upgrades;
 pub(super) use self::what_if::{would_allow, would_survive, would_survive_step};
@@ -133,10 +131,6 @@ pub enum TrailQuery {
     Laggard(Position, Time, Awaited),
     /// The record that gave the value which a record ended.
     Gave(Position),
-    /// As [`Self::Trigger`], for a trail that is not shown.
-    Onset(Position),
-    /// Takes that to the sender of a message that was received at this time.
-    HasSent(Box<Received>, Time),
 }
 
 #[derive(Debug)]
@@ -174,7 +168,6 @@ pub enum TrailFinding {
     Pace(Box<Pace>),
     Overdue(Vec<Overdue>),
     Missed(Option<Box<Missed>>),
-    Onset(Onset),
 }
 
 #[derive(Debug, Default)]
@@ -295,10 +288,6 @@ impl TrailQuery {
                 TrailFinding::Hold(laggard::hold(view, at, until, awaited)?.map(Box::new))
             }
             &Self::Gave(at) => TrailFinding::Record(gave(view, at)?),
-            &Self::Onset(at) => TrailFinding::Onset(Onset::read(view, &frame.scope, at)?),
-            Self::HasSent(received, time) => {
-                TrailFinding::IsTheSend(received.was_sent_in(view, *time)?)
-            }
             Self::Sessions(time) => {
                 TrailFinding::Senders(view.log.senders(view.position_after(*time)?)?, *time)
             }
@@ -371,12 +360,6 @@ impl TrailQuery {
             (Self::Across { received, is_trigger }, TrailFinding::IsTheSend(true)) => {
                 let query = if *is_trigger { Self::Trigger } else { Self::Standing };
                 vec![(node, query(received.message.sent_at).into())]
-            }
-            (_, TrailFinding::Onset(onset)) => {
-                Vec::from_iter(onset.next(node).map(|(node, next)| (node, next.into())))
-            }
-            (Self::HasSent(received, _), TrailFinding::IsTheSend(true)) => {
-                vec![(node, Self::Onset(received.message.sent_at).into())]
             }
             // `why` leaves that trail out if it is a part of a hunt.
             (Self::NextSend { .. }, TrailFinding::Record(Some(send)))
