@@ -110,6 +110,9 @@ impl Pinned {
 }
 
 #[cfg(test)]
+mod late_lies;
+
+#[cfg(test)]
 mod tests {
     use inquest_check::{Scope, Seal, Subject};
     use inquest_roster::{Format, Incarnation, NodeId, Signer};
