@@ -98,7 +98,7 @@ Smaller ones:
 - More answers: `effects` of a withdrawal listed a loss from 59 ms before it. No fix was confirmed. On 40 starved nodes, two `effects` exited 1 after 110 s.
 - Routers: `why-not` about a next hop can add, as untested, a BIRD that does not send a route back to where it came from, and that router's edits (4 of 163 questions about random incidents on real daemons).
   A filter that is added to the tap's session shows only after 5 s without `show_config`. A session that BIRD's `disabled` shuts is still a guess.
-- Askers: the [window of 512 jobs](decisions/asking-process.md#overload) does not adapt. On a link of a few MB a second, an overloaded asker still makes gaps, and brief questions wait with the rest. No test has a liar whose batch is sealed after a kept seal; the tests pin only which seal is chosen.
+- Askers: the [window of 512 jobs](decisions/asking-process.md#overload) does not adapt. On a link of a few MB a second, an overloaded asker still makes gaps, and brief questions wait with the rest.
   A command's `SIGABRT` at exit was never reproduced, so its fix is unconfirmed.
   The goals of 500 ms for a cold command and for a dying machine were not measured at scale, and the delays before a second source is asked were not tuned there.
   Findings are shared only under one seal and, but for confirmations, one window. A nearby command no longer uses the gateway's cache.

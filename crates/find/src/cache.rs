@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use inquest_check::{Basis, Certified, Finished, Task};
-use inquest_log::{Hashed, PageId};
+use inquest_log::{Hashed, Page, PageId, PageRef};
 use inquest_roster::{Hash, NodeId};
 
 use crate::{Place, Places};
@@ -13,7 +13,7 @@ pub type PageList = Vec<Hashed>;
 
 /// Pages, statements and findings that outlive one walk. The verifier takes only those that fit.
 pub trait Cache: Send + Sync {
-    fn page(&self, log: NodeId, id: PageId) -> Option<Hashed>;
+    fn page(&self, log: NodeId, reference: &PageRef) -> Option<Lent>;
 
     fn keep_pages(&self, log: NodeId, pages: Arc<PageList>);
 
@@ -21,6 +21,9 @@ pub trait Cache: Send + Sync {
     fn places(&self, _log: NodeId, pages: &[Hashed]) -> Vec<Option<Place>> {
         vec![None; pages.len()]
     }
+
+    /// Puts off the eviction of a list that it has.
+    fn note_use(&self, _pages: &Arc<PageList>) {}
 
     /// The ids of up to so many of a log's pages, the highest, in order.
     fn latest_ids(&self, _log: NodeId, _most: usize) -> Vec<PageId> {
@@ -37,6 +40,14 @@ pub trait Cache: Send + Sync {
     fn keep(&self, basis: Basis, task: Task, kept: Kept, bytes: usize);
 }
 
+/// A cached page. Other walks may be reading it too.
+pub struct Lent {
+    pub page: Arc<Page>,
+    /// See [`Page::weight`].
+    pub weight: usize,
+    pub place: Place,
+}
+
 #[derive(Clone)]
 pub struct Kept {
     pub finished: Arc<Finished>,
@@ -48,10 +59,18 @@ pub struct Kept {
 /// answer otherwise than one that had not.
 pub(crate) struct Surviving(pub Arc<dyn Cache>, pub Certified);
 
+impl Lent {
+    /// Decodes the page at a place.
+    pub fn at(place: Place) -> Self {
+        let page = Arc::new(place.0[place.1 as usize].unpack());
+        Self { weight: page.weight(), page, place }
+    }
+}
+
 impl Cache for Surviving {
-    fn page(&self, log: NodeId, id: PageId) -> Option<Hashed> {
-        let is_lost = self.1.row(log)?.lost.iter().any(|loss| loss.took(id.block));
-        self.0.page(log, id).filter(|_| !is_lost)
+    fn page(&self, log: NodeId, reference: &PageRef) -> Option<Lent> {
+        let is_lost = self.1.row(log)?.lost.iter().any(|loss| loss.took(reference.id.block));
+        if is_lost { None } else { self.0.page(log, reference) }
     }
 
     fn keep_pages(&self, log: NodeId, pages: Arc<PageList>) {
@@ -60,6 +79,10 @@ impl Cache for Surviving {
 
     fn places(&self, log: NodeId, pages: &[Hashed]) -> Vec<Option<Place>> {
         self.0.places(log, pages)
+    }
+
+    fn note_use(&self, pages: &Arc<PageList>) {
+        self.0.note_use(pages);
     }
 
     fn latest_ids(&self, log: NodeId, most: usize) -> Vec<PageId> {

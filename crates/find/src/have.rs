@@ -32,10 +32,13 @@ impl Job {
         for page in self.check.lacking() {
             _ = cached.binary_search(&page.id).map(|at| cached.remove(at));
         }
-        holds.append(&mut cached);
-        holds.sort();
-        holds.dedup();
-        holds
+        holds.retain(|id| cached.binary_search(id).is_err());
+        if !holds.is_empty() {
+            holds.dedup();
+            cached.append(&mut holds);
+            cached.sort();
+        }
+        cached
     }
 }
 

@@ -23,7 +23,7 @@ mod serve;
 mod sharing;
 mod walk;
 
-pub use cache::{Cache, Kept, PageList};
+pub use cache::{Cache, Kept, Lent, PageList};
 pub use count::{CountRequest, Counted, Counts, KEYS_PER_TABLE, KeyCount, count, reset_peer};
 pub use dense::Call;
 pub use family::{Family, Wanted};

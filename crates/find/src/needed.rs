@@ -23,6 +23,32 @@ pub(crate) struct Needed {
     lists: Vec<Arc<PageList>>,
 }
 
+/// Pages that were read together.
+#[derive(Default)]
+pub(crate) struct Reads {
+    /// Those that came from the cache, by the address of their list.
+    placed: HashMap<usize, (Arc<PageList>, Vec<u32>)>,
+    others: PageList,
+}
+
+impl Reads {
+    pub fn add(&mut self, page: Hashed) {
+        self.others.push(page);
+    }
+
+    /// For a page at that place in the cache.
+    pub fn add_placed(&mut self, (list, at): &Place) {
+        let known = self.placed.entry(Arc::as_ptr(list).addr());
+        known.or_insert_with(|| (list.clone(), Vec::new())).1.push(*at);
+    }
+}
+
+impl From<PageList> for Reads {
+    fn from(others: PageList) -> Self {
+        Self { others, ..Self::default() }
+    }
+}
+
 impl Places {
     pub fn lists(&self) -> impl Iterator<Item = &Weak<PageList>> {
         self.0.iter().map(|(list, _)| list)
@@ -46,16 +72,13 @@ impl Needed {
     }
 
     /// Gives the cache those of the pages that it lacks.
-    pub fn cached(cache: &dyn Cache, log: NodeId, pages: PageList) -> Self {
-        let (mut old, mut new) = (HashMap::<_, (_, Vec<_>)>::default(), Vec::new());
-        for (place, page) in cache.places(log, &pages).into_iter().zip(pages) {
-            match place {
-                Some((list, at)) => {
-                    old.entry(Arc::as_ptr(&list)).or_insert((list, Vec::new())).1.push(at)
-                }
-                None => new.push(page),
-            }
+    pub fn cached(cache: &dyn Cache, log: NodeId, mut pages: Reads) -> Self {
+        let mut new = std::mem::take(&mut pages.others);
+        if !new.is_empty() {
+            let mut places = cache.places(log, &new).into_iter();
+            new.retain(|_| places.next().flatten().map(|place| pages.add_placed(&place)).is_none());
         }
+        pages.placed.values().for_each(|(list, _)| cache.note_use(list));
         let new = (!new.is_empty()).then(|| {
             new.shrink_to_fit();
             Hashed::gather(&mut new);
@@ -63,7 +86,7 @@ impl Needed {
             cache.keep_pages(log, list.clone());
             whole(list)
         });
-        Self::of(old.into_values().chain(new))
+        Self::of(pages.placed.into_values().chain(new))
     }
 
     fn of(all: impl IntoIterator<Item = (Arc<PageList>, Vec<u32>)>) -> Self {
@@ -78,8 +101,13 @@ impl Needed {
     }
 
     pub fn pages(&self) -> impl Iterator<Item = &Hashed> {
+        self.each().map(|(list, at)| &list[at as usize])
+    }
+
+    /// The place of each page.
+    pub fn each(&self) -> impl Iterator<Item = (&Arc<PageList>, u32)> {
         let lists = self.lists.iter().zip(&self.places.0);
-        lists.flat_map(|(list, (_, places))| places.iter().map(|&at| &list[at as usize]))
+        lists.flat_map(|(list, (_, places))| places.iter().map(move |&at| (list, at)))
     }
 }
 

@@ -11,7 +11,7 @@ use inquest_roster::NodeId;
 use parking_lot::Mutex;
 
 use crate::fetched::Unpacked;
-use crate::needed::Needed;
+use crate::needed::{Needed, Reads};
 use crate::{Cache, Job, Kept, PageList};
 
 /// More than this many at a time would weigh down the proofs of other questions.
@@ -57,12 +57,12 @@ impl AtHand for Shelf<'_> {
         let (node, cache) = (log.node(), self.cache_for(log.node()));
         let cached = cache.map(|cache| Cached(&**cache, node));
         let touched = Touched::new(match self.jobs.get(&node) {
-            Some(job) => &job.pages as &dyn Pages,
+            Some(job) => &*job.pages as &dyn Pages,
             None => cached.as_ref()?,
         });
         let finished = Arc::new(log.run_alone(task, &touched)?);
         let pages = match cache.filter(|_| self.is_shared) {
-            Some(cache) => share(&**cache, node, list(&touched), [finished.clone()]),
+            Some(cache) => share(&**cache, node, list(&touched).into(), [finished.clone()]),
             None => Needed::apart(list(&touched)),
         };
         self.needed.lock().entry(node).or_default().add(pages);
@@ -79,7 +79,7 @@ impl AtHand for Shelf<'_> {
         job.check.follow_nothing();
         self.verifier.assign(&mut job.check, vec![task.clone()]);
         let job = fetch(job)?;
-        let touched = Touched::new(&job.pages);
+        let touched = Touched::new(&*job.pages);
         let finished = self.verifier.open(node).filter(|_| job.check.is_open());
         let finished = finished.and_then(|log| log.run_alone(task, &touched));
         let finished = finished.map(Arc::new).inspect(|_| {
@@ -100,13 +100,18 @@ impl Shelf<'_> {
 
 impl Pages for Cached<'_> {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
-        Ok(self.0.page(self.1, reference.id).ok_or(Unread::Missing(*reference))?.unpack().into())
+        Ok(self.0.page(self.1, reference).ok_or(Unread::Missing(*reference))?.page)
     }
 }
 
 impl Vouched {
     pub fn pages(&self) -> impl Iterator<Item = &Hashed> {
         self.sets.values().flat_map(Needed::pages)
+    }
+
+    /// The place of each page.
+    pub fn each(&self) -> impl Iterator<Item = (&Arc<PageList>, u32)> {
+        self.sets.values().flat_map(Needed::each)
     }
 
     /// Those of the sets that are new since the last call.
@@ -146,7 +151,7 @@ impl Job {
         let tasks = self.check.pending().len();
         let is_shared = self.is_shared && (1..=MAX_TASKS).contains(&tasks);
         let Some(cache) = self.pages.cache().filter(|_| is_shared) else {
-            return self.check.run(&self.pages, &limit);
+            return self.check.run(&*self.pages, &limit);
         };
         let listing = self.pages.listing();
         self.check.collected = Some(Vec::new());
@@ -162,7 +167,7 @@ impl Job {
 pub(crate) fn share(
     cache: &dyn Cache,
     log: NodeId,
-    pages: PageList,
+    pages: Reads,
     findings: impl IntoIterator<Item = Arc<Finished>, IntoIter: ExactSizeIterator>,
 ) -> Needed {
     let (needed, findings) = (Needed::cached(cache, log, pages), findings.into_iter());

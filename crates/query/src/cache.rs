@@ -1,25 +1,29 @@
 //! What an asker keeps between questions.
 
+mod decoded;
 mod pages;
 
 use std::sync::Arc;
 
 use inquest_check::{Basis, Task};
-use inquest_find::{Kept, PageList, Place};
-use inquest_log::{Hashed, PageId};
+use inquest_find::{Kept, Lent, PageList, Place};
+use inquest_log::{Hashed, PageId, PageRef};
 use inquest_roster::{Hash, NodeId};
 use quick_cache::sync::Cache;
 use quick_cache::{Equivalent, Weighter};
 
+use self::decoded::Decoded;
 use self::pages::PageCache;
 
 const PAGE_BYTES: u64 = 1 << 30;
+const DECODED_BYTES: u64 = 256 << 20;
 const FINDING_BYTES: u64 = 512 << 20;
 const EXPECTED_ITEMS: usize = 1 << 16;
 
 /// Pages and findings, up to a fixed size.
 pub struct Shared {
     pages: PageCache,
+    decoded: Decoded,
     /// With their weights.
     findings: Cache<(Basis, Task), (Kept, usize), ByMemory>,
     seen: Cache<Hash, ()>,
@@ -48,6 +52,7 @@ impl Default for Shared {
     fn default() -> Self {
         Self {
             pages: PageCache::new(PAGE_BYTES),
+            decoded: Decoded::new(DECODED_BYTES),
             findings: Cache::with_weighter(EXPECTED_ITEMS, FINDING_BYTES, ByMemory),
             seen: Cache::new(EXPECTED_ITEMS),
         }
@@ -55,8 +60,8 @@ impl Default for Shared {
 }
 
 impl inquest_find::Cache for Shared {
-    fn page(&self, log: NodeId, id: PageId) -> Option<Hashed> {
-        self.pages.get(log, id)
+    fn page(&self, log: NodeId, reference: &PageRef) -> Option<Lent> {
+        self.decoded.lend(log, reference, || self.pages.place(log, reference))
     }
 
     fn keep_pages(&self, log: NodeId, pages: Arc<PageList>) {
@@ -65,6 +70,10 @@ impl inquest_find::Cache for Shared {
 
     fn places(&self, log: NodeId, pages: &[Hashed]) -> Vec<Option<Place>> {
         self.pages.places(log, pages)
+    }
+
+    fn note_use(&self, pages: &Arc<PageList>) {
+        self.pages.note_use(Arc::as_ptr(pages));
     }
 
     fn latest_ids(&self, log: NodeId, most: usize) -> Vec<PageId> {
@@ -77,7 +86,7 @@ impl inquest_find::Cache for Shared {
 
     fn get(&self, basis: Basis, task: &Task) -> Option<Kept> {
         let (kept, _) = self.findings.get(&Borrowed(basis, task))?;
-        kept.pages.lists().for_each(|list| self.pages.note_use(list));
+        kept.pages.lists().for_each(|list| self.pages.note_use(list.as_ptr()));
         Some(kept)
     }
 

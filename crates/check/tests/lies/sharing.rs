@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex};
 
 use inquest_check::seal::{LossKind, SealedLoss};
 use inquest_check::{Answer, Basis, Cluster, Subject, Task};
-use inquest_find::{Cache, Kept, PageList, Progress, serve};
-use inquest_log::{Hashed, Packed, Page, PageId};
+use inquest_find::{Cache, Kept, Lent, PageList, Progress, serve};
+use inquest_log::{Hashed, Packed, Page, PageId, PageRef};
 use inquest_roster::{Hash, NodeId, Time};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -20,7 +20,7 @@ use crate::stage::{ROUTE, Stage, id};
 struct FindingsOnly(Mutex<HashMap<(Basis, Task), Kept>>, Mutex<Vec<Arc<PageList>>>);
 
 impl Cache for FindingsOnly {
-    fn page(&self, _: NodeId, _: PageId) -> Option<Hashed> {
+    fn page(&self, _: NodeId, _: &PageRef) -> Option<Lent> {
         None
     }
 
@@ -116,8 +116,9 @@ fn a_verdict_that_waits_for_what_it_lacks_gives_the_same_answer() {
 struct PagesOnly(Mutex<HashMap<(NodeId, PageId), Hashed>>, Mutex<HashSet<Hash>>);
 
 impl Cache for PagesOnly {
-    fn page(&self, log: NodeId, id: PageId) -> Option<Hashed> {
-        self.0.lock().unwrap().get(&(log, id)).cloned()
+    fn page(&self, log: NodeId, reference: &PageRef) -> Option<Lent> {
+        let page = self.0.lock().unwrap().get(&(log, reference.id))?.clone();
+        Some(Lent::at((vec![page].into(), 0)))
     }
 
     fn keep_pages(&self, log: NodeId, pages: Arc<PageList>) {

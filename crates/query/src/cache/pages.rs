@@ -7,9 +7,8 @@ use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
 use inquest_find::{PageList, Place};
-use inquest_log::{Hashed, PageId};
+use inquest_log::{Hashed, PageId, PageRef};
 use inquest_roster::NodeId;
-use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -50,27 +49,14 @@ impl PageCache {
         Self { lists, indexes: RwLock::default() }
     }
 
-    pub fn get(&self, log: NodeId, id: PageId) -> Option<Hashed> {
-        let indexes = self.indexes.read();
-        let index = indexes.get(&log)?.lock();
-        let (list, place) = index.places.get(&id)?;
-        Some(list.upgrade()?[*place].clone())
+    pub fn place(&self, log: NodeId, reference: &PageRef) -> Option<Place> {
+        self.indexes.read().get(&log)?.lock().place(reference)
     }
 
-    /// Puts off the eviction of their lists.
     pub fn places(&self, log: NodeId, pages: &[Hashed]) -> Vec<Option<Place>> {
         let index = self.index(log);
         let index = index.lock();
-        let find = |page: &Hashed| {
-            let (list, at) = index.places.get(&page.packed().id)?;
-            let list = list.upgrade().filter(|list| list[*at].reference() == page.reference())?;
-            Some((list, u32::try_from(*at).ok()?))
-        };
-        let places = pages.iter().map(find).collect_vec();
-        drop(index);
-        let lists = places.iter().flatten().map(|(list, _)| Arc::as_ptr(list).addr()).dedup();
-        lists.for_each(|address| _ = self.lists.get(&address));
-        places
+        pages.iter().map(|page| index.place(&page.reference())).collect()
     }
 
     fn index(&self, log: NodeId) -> Arc<Mutex<Index>> {
@@ -94,12 +80,18 @@ impl PageCache {
     }
 
     /// Puts off its eviction.
-    pub fn note_use(&self, pages: &Weak<PageList>) {
-        self.lists.get(&pages.as_ptr().addr());
+    pub fn note_use(&self, pages: *const PageList) {
+        self.lists.get(&pages.addr());
     }
 }
 
 impl Index {
+    fn place(&self, reference: &PageRef) -> Option<Place> {
+        let (list, at) = self.places.get(&reference.id)?;
+        let list = list.upgrade().filter(|list| list[*at].reference() == *reference)?;
+        Some((list, u32::try_from(*at).ok()?))
+    }
+
     fn add(&mut self, pages: &Arc<PageList>) {
         for (place, id) in pages.iter().map(|page| page.packed().id).enumerate() {
             let is_new = self.places.insert(id, (Arc::downgrade(pages), place)).is_none();
@@ -150,15 +142,16 @@ mod tests {
     fn evicted_pages_leave_the_index() {
         let (cache, log) = (PageCache::new(1_000 * (ENTRY_BYTES as u64 + 2)), NodeId(7));
         let id = |block| PageId::new(block, 0);
+        let page_at = |id| Page::unpack(&Packed::new(id, &[4])).unwrap();
         for block in 0..10_000 {
-            let page = Page::unpack(&Packed::new(id(block), &[4])).unwrap();
+            let page = page_at(id(block));
             cache.keep(log, vec![Hashed::of(&page)].into());
-            assert_eq!(cache.get(log, id(block)).unwrap().reference(), page.reference());
-            assert!(cache.get(NodeId(8), id(block)).is_none());
+            assert!(cache.place(log, &page.reference()).is_some());
+            assert!(cache.place(NodeId(8), &page.reference()).is_none());
             assert!(block % 100 > 2 || cache.latest_ids(log, 1) == [id(block)]);
         }
         let ids = cache.latest_ids(log, usize::MAX);
         assert!(ids.len() <= 1_000 && ids.is_sorted());
-        assert!(ids.iter().all(|&id| cache.get(log, id).is_some()));
+        assert!(ids.iter().all(|&id| cache.place(log, &page_at(id).reference()).is_some()));
     }
 }
