@@ -39,6 +39,10 @@ mod seals;
 mod source;
 mod sources;
 mod spelling;
+#[cfg(test)]
+#[allow(dead_code, reason = "the checker's tests use the rest")]
+#[path = "../../check/tests/lies/stage.rs"]
+mod stage;
 mod starved;
 mod stopwatch;
 mod typed;

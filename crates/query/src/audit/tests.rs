@@ -1,9 +1,5 @@
-#[allow(dead_code, reason = "the checker's tests use the rest")]
-#[path = "../../../check/tests/lies/stage.rs"]
-mod stage;
-
-use self::stage::{PREFIX, Stage};
 use super::*;
+use crate::stage::{PREFIX, Stage};
 
 const BLOCKS: u64 = 12;
 

@@ -1,9 +1,5 @@
 //! An asker that keeps a seal, against a liar whose batch is logged only after that seal.
 
-#[allow(dead_code, reason = "the checker's tests use the rest")]
-#[path = "../../../check/tests/lies/stage.rs"]
-mod stage;
-
 use inquest_check::{Answer, Question, Seal, Subject};
 use inquest_log::{Cursor, PageSet};
 use inquest_net::{Call, Client, Refusal, Request, Response};
@@ -11,7 +7,7 @@ use inquest_roster::{Member, decode};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
-use self::stage::{PREFIX, ROUTE, Reading, Stage, id, operator};
+use crate::stage::{PREFIX, ROUTE, Reading, Stage, id, operator};
 use crate::{Asker, scripted};
 
 const LIAR: usize = 1;
