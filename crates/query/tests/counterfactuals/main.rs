@@ -10,6 +10,7 @@ mod deadlines;
 mod draw;
 mod events;
 mod facts;
+mod fallbacks;
 mod mended;
 mod model;
 mod observed;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_log::{Key, Reach, Read, Record};
 use inquest_roster::{Position, Time};
-use inquest_rules::{Cause, Event, Pattern, Tuple};
+use inquest_rules::{Cause, Event, Pattern, Program, Tuple};
 use inquest_sealed::View;
 use inquest_sealed::cap::{Cap, Limits};
 use itertools::Itertools;
@@ -22,6 +22,8 @@ const CUT_SHORT: &str =
 pub(super) const RECORDS: Cap = Cap::new(100_000, CUT_SHORT);
 /// The rows that its rules read, in all runs with earlier conditions.
 pub(super) const ROWS: Cap = Cap::new(1 << 22, CUT_SHORT);
+/// The worse values that a key had while a better one was held up.
+const FALLBACKS: Cap = Cap::new(1_024, CUT_SHORT);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HoldQuery {
@@ -49,10 +51,13 @@ pub struct Hold {
 /// Takes back the changes to a step's conditions, newest first.
 struct Rewind<'a> {
     view: &'a View<'a>,
+    program: &'a Program,
     state: WhatIf<'a>,
     is_choice: bool,
     /// Set if no other will do.
     value: Option<Tuple>,
+    /// Set if only a better one will do.
+    beaten: Option<Tuple>,
     /// The keys of the conditions on topic, but for those that were not ready in time.
     on_topic: BTreeSet<Key>,
     swaps: BTreeMap<Key, Swap>,
@@ -87,11 +92,14 @@ impl HoldQuery {
             on_topic.remove(awaited.key());
         }
         let Some(keys) = keys.filter(|_| !on_topic.is_empty()) else { return Ok(None) };
+        let beaten = overtaken(view, &record, event)?;
         let rewind = Rewind {
             view,
+            program,
             state: WhatIf::new(view, program, keys, position),
             is_choice,
             value: needs_value.then(|| tuple.clone()),
+            beaten: beaten.clone(),
             on_topic,
             swaps: BTreeMap::new(),
             due: support.iter().copied().filter(|&cited| cited < position).collect(),
@@ -117,13 +125,31 @@ impl HoldQuery {
         if has_refused {
             return Ok((self.until.ms_since(hold.since) >= RACE_MS).then_some(hold));
         }
+        // The value that it beat may have replaced others that it would have beaten too.
+        let is_no_break = |before: &Tuple| match &beaten {
+            Some(old) if was_replaced => !is_better(program, before, old),
+            Some(_) => is_better(program, tuple, before),
+            None => false,
+        };
         let reach = Reach { whole_key: true, only_last: true, snapshots: SNAPSHOTS_FOR_WHY };
-        let span = hold.ready.position.max(view.floor)..position;
-        let found = view.log.changes_within(tuple.key(), span, 1, reach)?;
-        if let Some(last) = found.versions.first() {
-            (hold.since, hold.had_effect) = (view.log.record(last.position)?.time, true);
-        } else if found.cut_at.is_some() {
-            hold.limits.insert("a hold was too long to search all of it for a break".into());
+        let mut span = hold.ready.position.max(view.floor)..position;
+        for count in 1.. {
+            let found = view.log.changes_within(tuple.key(), span.clone(), 1, reach)?;
+            let Some(last) = found.versions.first().map(|it| it.position) else {
+                let limit = "a hold was too long to search all of it for a break";
+                hold.limits.extend(found.cut_at.map(|_| limit.to_owned()));
+                break;
+            };
+            let before = beaten.as_ref().map_or(Ok(None), |_| view.standing(tuple.key(), last))?;
+            if beaten.is_none()
+                || last >= span.end
+                || !before.as_ref().and_then(tuple_in).is_none_or(is_no_break)
+                || FALLBACKS.is_exceeded_by(count, view.cluster, &mut hold.limits)
+            {
+                (hold.since, hold.had_effect) = (view.log.record(last)?.time, true);
+                break;
+            }
+            span.end = last;
         }
         if is_choice {
             hold.bans = bans_since(
@@ -157,18 +183,29 @@ impl HoldQuery {
 /// A fallback does not wait for the better value to go, nor a new value for the old one.
 fn can_be_held_up(view: &View, record: &Record, event: &Event) -> Read<bool> {
     let position = record.position;
-    let Cause::Rule { trigger, ref support, replaces, .. } = event.cause else {
+    let Cause::Rule { trigger, replaces, .. } = event.cause else {
         return Ok(view.standing(event.tuple.key(), position)?.is_none());
     };
     let trigger = real_trigger(view, record)?.unwrap_or(trigger).min(position);
     if is_resent_by(&view.cause(trigger)?) {
         return Ok(false);
     }
-    let Some(old) = replaces else { return Ok(true) };
-    let (program, old) = (view.program_at(position)?, view.cause(old.min(position))?);
-    Ok(!support.contains(&trigger)
-        && program.table(event.tuple.table()).is_some_and(|it| it.selects())
-        && tuple_in(&old).is_some_and(|old| is_better(program, &event.tuple, old)))
+    Ok(replaces.is_none() || overtaken(view, record, event)?.is_some())
+}
+
+/// The worse value that a step replaced, if what set it off is nothing that it cites, such as the end of a filter.
+fn overtaken(view: &View, record: &Record, event: &Event) -> Read<Option<Tuple>> {
+    let Cause::Rule { trigger, ref support, replaces: Some(old), .. } = event.cause else {
+        return Ok(None);
+    };
+    let (position, program) = (record.position, view.program_at(record.position)?);
+    if !program.table(event.tuple.table()).is_some_and(|it| it.selects())
+        || support.contains(&real_trigger(view, record)?.unwrap_or(trigger).min(position))
+    {
+        return Ok(None);
+    }
+    let old = view.cause(old.min(position))?;
+    Ok(tuple_in(&old).filter(|old| is_better(program, &event.tuple, old)).cloned())
 }
 
 /// Whether a value that replaced another was no candidate until a match of a `not` went.
@@ -248,8 +285,9 @@ impl Rewind<'_> {
         let cited = match self.is_choice {
             true => self.state.is_allowed(all)?.then(Default::default),
             false => {
-                let winner = self.state.winner(all)?;
+                let (winner, program) = (self.state.winner(all)?, self.program);
                 winner
+                    .filter(|it| self.beaten.iter().all(|old| is_better(program, &it.tuple, old)))
                     .filter(|it| self.value.iter().all(|value| it.tuple == *value))
                     .map(|it| it.support)
             }
