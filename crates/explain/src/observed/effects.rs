@@ -129,9 +129,15 @@ impl<'w> Inquiry<'_, 'w> {
                     let is_cut = std::mem::take(&mut self.found.more_changes);
                     let missed = next.iter().find(|it| it.it.stamp.is_found);
                     let is_open = !gaps.is_empty() && (next.is_empty() || !keys.is_exact());
-                    if (is_cut || is_open || missed.is_some()) && may_wait && !holds(self, false) {
+                    // A feed that is blind may also have missed a removal that had waited for the cause.
+                    if (is_open || may_wait && (is_cut || missed.is_some())) && !holds(self, false)
+                    {
                         let reason = GapReason::Limit(TOO_MANY);
-                        gaps.extend(is_cut.then_some(Gap { node, under: Some(at), reason }));
+                        gaps.extend((is_cut && may_wait).then_some(Gap {
+                            node,
+                            under: Some(at),
+                            reason,
+                        }));
                         self.graph.gaps.extend(gaps);
                         missed.into_iter().for_each(|&it| self.note_found(it, at));
                     } else {

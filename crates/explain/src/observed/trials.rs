@@ -63,9 +63,13 @@ impl<'w> Support<'w> {
         ground: NodeObservation,
         value: Option<&Tuple>,
     ) -> Option<Tuple> {
+        self.value_in(program, &[(ground, value)])
+    }
+
+    /// The same, with other values for several grounds.
+    pub fn value_in(&self, program: &Program, trials: &[Trial]) -> Option<Tuple> {
         let old = &self.tuple.it.tuple;
-        let (key, given) =
-            (program.pattern_of_key(old.key())?, &mut self.given(&[(ground, value)]));
+        let (key, given) = (program.pattern_of_key(old.key())?, &mut self.given(trials));
         let branches = program.explain(self.rule, self.tuple.node, &key, given);
         branches.into_iter().find_map(|branch| match branch {
             Branch::Holds { head, .. } => filled(program, &head, old),

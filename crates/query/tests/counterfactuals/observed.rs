@@ -118,18 +118,18 @@ fn what_a_blind_feed_saw_last_is_not_taken_to_stand() {
 }
 
 /// A limit began a hold and was lifted since, a frozen copy thaws, a value that a new limit turns down had been
-/// higher, and a second block comes behind a removal that had waited.
+/// higher, a second block comes behind a removal that had waited, and a value passes a new limit for a while.
 #[test]
 fn an_earlier_or_a_later_change_counts_only_if_it_decides() {
-    for seed in [57_510_211, 57_500_284, 57_600_231, 57_601_033] {
+    for seed in [57_510_211, 57_500_284, 57_600_231, 57_601_033, 57_610_375] {
         assert_story(seed, Noise::draw(seed));
     }
 }
 
-/// A blind feed has the source of a copy, a ground that would have kept it, or what has frozen a block.
+/// A blind feed has the source of a copy, a ground that would have kept it, what has frozen a block, or a late removal.
 #[test]
 fn a_trial_relies_on_no_blind_feed() {
-    for seed in [57_600_832, 57_601_221, 57_601_232] {
+    for seed in [57_600_832, 57_601_221, 57_601_232, 57_611_984] {
         assert_story(seed, Noise::draw(seed));
     }
 }

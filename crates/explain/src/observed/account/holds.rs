@@ -198,7 +198,13 @@ impl<'w> Search<'_, '_, 'w> {
             let mut fitting = way.alternatives(place, all).into_iter().map(|it| it.0);
             let end = fitting.rfind(|it| it.start.order() < ending.order())?.end?;
             let compared = support.compared(program, &head, (row.start, &end.it.tuple));
-            let is_limit = compared.iter().any(|it| !it.is(&row.start) && it.is_among(&carriers));
+            let is_limit = way.rows.iter().any(|it| {
+                let has_lasted = it.end.is_none_or(|end| end.order() >= ending.order());
+                !it.start.is(&row.start)
+                    && it.start.is_among(&compared)
+                    && it.start.is_among(&carriers)
+                    && has_lasted
+            });
             (is_limit && end.it.present && end.order() < ending.order() && !end.has_key_of(&ending))
                 .then_some(end)
         });
@@ -214,9 +220,7 @@ impl<'w> Search<'_, '_, 'w> {
     ) -> Option<NodeObservation<'w>> {
         let row = way.rows.iter().find(|row| row.end.is_some_and(|end| end.is(&first)));
         let Some(row) = row.filter(|_| !self.change.it.present) else { return Some(first) };
-        let (program, span) = (self.inquiry.program, (first.it.seen(), by));
-        let key = program.pattern_of_key(first.it.tuple.key())?;
-        let later = self.inquiry.aside(|this| this.changes(first.node, &key, span, by, None));
+        let program = self.inquiry.program;
         let support = way.support(self.inquiry.previous(self.change)?);
         let picks = |carrier: &NodeObservation| support.picks(program, &row.start, carrier);
         if first.it.present
@@ -228,8 +232,31 @@ impl<'w> Search<'_, '_, 'w> {
                 .filter(|it| it.order() > first.order())
                 .or(Some(first));
         }
-        let gives = |value| support.value_with(program, row.start, value).is_some();
-        Some(later.into_iter().rfind(|it| gives(it.it.before.as_ref())).unwrap_or(first))
+        // If a condition fails on its new value, later values of the other side may have passed again.
+        let head = program.pattern_of_key(self.change.it.tuple.key())?;
+        let compared = support.compared(program, &head, (row.start, &first.it.tuple));
+        let is_meant = |it: &&Lifetime| {
+            it.start.is(&row.start) || first.it.present && it.start.is_among(&compared)
+        };
+        let (mut grounds, mut changes) = (Vec::new(), Vec::new());
+        for (ground, end) in
+            way.rows.iter().filter(is_meant).filter_map(|it| Some((it.start, it.end?)))
+        {
+            let (key, span) = (program.pattern_of_key(ground.it.tuple.key())?, (end.it.seen(), by));
+            changes
+                .extend(self.inquiry.aside(|this| this.changes(ground.node, &key, span, by, None)));
+            grounds.push((ground, Some(&ground.it.tuple)));
+        }
+        let mut ending = first;
+        for change in changes.into_iter().sorted_by_key(NodeObservation::order) {
+            if change.order() > first.order() && support.value_in(program, &grounds).is_some() {
+                ending = change;
+            }
+            for (_, value) in grounds.iter_mut().filter(|it| it.0.has_key_of(&change)) {
+                *value = change.it.present.then_some(&change.it.tuple);
+            }
+        }
+        Some(ending)
     }
 
     /// The last removal of what a rule lacks for the tuple's key `at` some time.
