@@ -1,7 +1,7 @@
 //! Trials for one record, where those of a burst do not apply.
 
 use foldhash::HashSet;
-use inquest_lookups::{Period, QUIET_MS, RACE_MS, TrailFinding, TrailQuery};
+use inquest_lookups::{Finding, LogQuery, Period, QUIET_MS, RACE_MS, TrailFinding, TrailQuery};
 use inquest_roster::Format;
 use inquest_rules::Slice;
 use inquest_sealed::Follow;
@@ -50,7 +50,16 @@ impl Graph<'_> {
             return None;
         };
         let is_idle = tried.bystanders.contains(&place) && self.gaps.len() == gaps;
-        is_idle.then(|| tried.roots.into_iter().sorted().collect())
+        let roots = is_idle.then(|| tried.roots.into_iter().sorted().collect_vec())?;
+        // Changes that would have done in its place, but came only afterwards, did not set it off.
+        let times = roots.iter().filter_map(|&(node, position)| {
+            match self.query(node, LogQuery::step(position), Some(start))? {
+                Finding::Step(step) => Some(step.record.time),
+                _ => None,
+            }
+        });
+        let first = times.min();
+        (first <= Some(self.step_at(start)?.record.time)).then_some(roots)
     }
 
     /// Whether the causes of two trails came together at one node. The two ends of a cut link do not.
