@@ -120,8 +120,11 @@ impl<'w> Graph<'w> {
         let event = self.step_at(next).and_then(|it| it.record.entry.event());
         let is_foreign = self.vertices[next].trigger.is_none();
         let cited = self.step_at(at).and_then(|it| it.record.entry.event());
-        let is_value_after_removal = cited.zip(event).is_some_and(|(cited, it)| {
-            !cited.present
+        let [cited_at, time] = [at, next].map(|it| Some(self.step_at(it)?.record.time));
+        let has_only_passed = self.vertices[at].live == Some(false)
+            && cited_at.zip(time).is_some_and(|(came, sent)| sent.ms_since(came) < RACE_MS);
+        let may_be_overwritten = cited.zip(event).is_some_and(|(cited, it)| {
+            (!cited.present || has_only_passed)
                 && it.present
                 && it.tuple.is_outgoing()
                 && !self.rules.is_negated(cited.tuple.table())
@@ -138,7 +141,7 @@ impl<'w> Graph<'w> {
             (Reach::Change, Tried::Shared) => Reach::Shared,
             (Reach::Shared, _) if !is_arrival && (is_foreign || needs_trials()) => return None,
             // A send cites each change of its tick, although a later one may have overwritten that.
-            (Reach::Change, Tried::Unknown) if is_foreign && is_value_after_removal => return None,
+            (Reach::Change, Tried::Unknown) if is_foreign && may_be_overwritten => return None,
             (Reach::Fallback, _) if !is_arrival && event.is_some_and(|it| !it.present) => {
                 return None;
             }
