@@ -28,10 +28,11 @@
 | `sim` 20000002028, 20000000222, 12000002272, 12000001894, 20000000248, 31000001695; `history` 5120013; sequences 413, 2442, 47427 | They pass now, and were never traced. |
 | `lab bench incident --nodes 1000 --rate 30 --window-s 20 --qps 3 --seconds 30`, 661207, on 0.5.0 | 17 of 90 answers were judged wrong in one run of three, and not kept. The benchmark dated a planted write by its last try, so a window could begin after it. That is mended, and is the likely cause. |
 | `lab bench incident` on 300 nodes, 831461, at `a59c6cc9` | On a saturated host, four `why`s found no change where the benchmark expected a route. The route may never have come. Untraced. |
-| `rr` 57031000067, 57013000346 | Trials have no change for a link's return within a burst. So `why` names that return, or a value given in its tick, as untested, and does not find out whether it mattered. |
-| `rr` 57031000268 | `why` of a choice omits the change of rules that ended the result of the choice before. |
-| `rr` 57000000511; `rr16` 57020000072 | `why-not` omits a link whose lower cost would be a cure, beside two true causes. It says `never_originated`, with a `LIMIT` line, where a choice would do. |
-| `observed::sweep` 57510211, 57500284 | `why-late` dates a hold from the end that lasted, and not from an earlier one that was lifted. `why` has an untested bystander, a frozen copy. |
+| `rr` 57013000346 | Trials have no change for a link's return within a burst. So `why` names a value that was given in its tick as untested, and does not find out whether it mattered. |
+| `rr` 57040000060 | A lease and its clock were both set back a millisecond after a tuple came. `why` names the values that gave it, and the judge wants the later clock as a cause. |
+| `rr` 57050000784 | `why` of a choice calls a tick tested that matters only with a heartbeat of an earlier burst undone. That meets the definition, but the judge does not look so far back. |
+| `rr` 5750000538, 5750000090 | Both are marked, and the logs could settle them. `why-not` says `unknown`, since it does not guess the value of a choice that `N == M + 1` allows. `effects` lists a send that would have come anyway. |
+| `observed::sweep` 57611547 | A value comes back within 4 s, just after a block came and went. The end of that block is an untested bystander. |
 | `why-not` about a route that a paused node has yet to take, staged on six nodes | The cause, the message that waits for that node, is true and tested. Its cure also reconnects the next hop, and that reset has no vertex. |
 
 ## From a trial of the manual
@@ -69,8 +70,8 @@ Smaller ones:
   `why` at a liar does not show as a lead the loss of its backup route, if that came over a second before its false step.
 - The [kernel](decisions/a-kernel-that-checks-drafts.md) runs no trials, so a draft can link a bystander of the same prefix or job, which then stays untested. The lists of observed tables are still the search's.
   Its boundary is module privacy and not a crate, the files that implement `Prover` have about 5,900 lines.
-- Older saved answers: six true ones of 0.4.0 that were confirmed are now `REVISED`, while twelve that were not now pass. `crates/check/tests/lies/older/refused.txt` lists them, with 23 of 0.5.0.
-  The notes on an older answer's absences, sends, resets and effects are its saver's word. In the 23 of `unrefuted.txt`, so is a wrong cause.
+- Older saved answers: four true ones of 0.4.0 are `REVISED` offline. `crates/check/tests/lies/older/refused.txt` lists them.
+  The notes on an older answer's absences, sends, resets and effects are its saver's word. The 24 of `unrefuted.txt` omit a cause, or have one that is marked.
 - The notaries' log of notes: on 2,400 overloaded nodes, several notaries still lacked a volume after five minutes, although no question had a gap. [One cause](decisions/one-log-of-the-fleets-notes.md#wrong-guesses) is mended, and the next run logged no such warning. Volumes are fetched on the auditor's thread, which yields to all others.
   Liars that withhold their notes make each routing question read their logs. Day 29 was never written, so its cost and the disk for 30 days are extrapolated.
   At 10,000 simulated nodes [the horizon is 8.5 s behind](decisions/seal-cost.md#10000-nodes). A former guest could wait for a seal for good, and no test covers that fix.

@@ -47,7 +47,7 @@ So each further lookup of the search can cost a refutation, and never a true fil
 - In 7, every named cause passes today's test. They omit a cause, or differ in their waits or bursts.
 - 4 name no cause. They are partial answers with the outcome `unknown`.
 
-That is within the promise: every vertex, link and fault is proven, and the file "is not searched again for further causes". A link that only a trial shows is proven as far as a live answer's is, by the
+Some also showed a false outcome or wait, which is [mended](../bugs/wrong-answers-left-by-the-first-sweep.md#older-answers). The rest is within the promise: every vertex, link and fault is proven, and the file "is not searched again for further causes". A link that only a trial shows is proven as far as a live answer's is, by the
 kernel's rule that a change can travel along it. Whether it mattered is the mark on the cause that it leads to.
 
 **4 of the 152 true files of 0.4.0 are refused offline,** and none of 0.5.0's 147. Each lacks a page that the check of a vertex reads: the end of a receive's step, the start of a window, or a link's session.
