@@ -31,6 +31,8 @@ pub struct Reporter {
     informants: Vec<NodeId>,
     /// This node's row in the latest seal of this era.
     latest: Option<Arc<Excerpt>>,
+    /// When that came.
+    shown_at: Time,
     /// The notary that gave it, until the witnessed rows of that seal have come too.
     rows_due_from: Option<NodeId>,
     /// The time of the latest seal that an earlier run saw.
@@ -96,6 +98,7 @@ impl Reporter {
             heard: BTreeSet::new(),
             informants: Vec::new(),
             latest: None,
+            shown_at: Time(0),
             rows_due_from: None,
             floor: Time(0),
             ask_by: Time(0),
@@ -384,9 +387,11 @@ impl Reporter {
     }
 
     fn send(&mut self, now: Time, out: &mut Vec<ReporterOutput>) {
+        // While nothing is sealed, more carriers only add to the leader's load.
+        let is_stalled = now.ms_since(self.shown_at) > self.intervals().grace_ms();
         if self.carriers.len() < PAIR {
             self.carriers = self.circle.some(PAIR);
-        } else if self.settle_at <= now {
+        } else if self.settle_at <= now || is_stalled {
             // In the order of the draw, so that a liar gains nothing by answering first.
             self.carriers.sort_by_key(|carrier| !self.heard.contains(carrier));
             self.carriers.truncate(PAIR);
@@ -431,6 +436,7 @@ impl Reporter {
         out.push(ReporterOutput::Send(self.signer.node, Message::Seen(Some(excerpt.clone()))));
         let pace_ms = time.ms_since(self.time()) / height.abs_diff(self.height()).max(1);
         (self.latest, self.rows_due_from, self.repeats) = (Some(excerpt.clone()), Some(from), 0);
+        self.shown_at = now;
         out.push(ReporterOutput::Sealed {
             header: Box::new(excerpt.header.clone()),
             row: excerpt.row.clone(),
@@ -461,8 +467,13 @@ impl Reporter {
         };
         if self.unsealed.front().is_some_and(is_overlooked) {
             self.circle.failed(now, self.rosters.duties().notaries());
-            (self.carriers, self.settle_at) = (self.circle.some(CIRCLE), now.plus_ms(SETTLE_MS));
-            self.informants = self.carriers.iter().copied().take(INFORMANTS).collect();
+            let drawn = self.circle.some(CIRCLE);
+            self.informants = drawn.iter().copied().take(INFORMANTS).collect();
+            (self.carriers, self.settle_at) = (drawn, now.plus_ms(SETTLE_MS));
+            // The leader is probably overloaded, and gets a copy from each carrier. So try only another pair.
+            if pace_ms > intervals.grace_ms() {
+                self.carriers.truncate(PAIR);
+            }
             self.anxious = true;
             self.heard.clear();
             self.unsealed.clear();

@@ -33,6 +33,8 @@ pub(super) struct Height {
     pub checked: Option<(Hash, Draft)>,
     /// What this notary is fetching: when to ask next, and how often it has asked.
     pub fetches: BTreeMap<Item, (Time, usize)>,
+    /// How often it has tried to catch up without a whole ledger.
+    pub certificate_asks: u32,
     /// What other notaries wait for from this one.
     pub wants: BTreeMap<NodeId, BTreeSet<Item>>,
 }
@@ -88,6 +90,7 @@ impl Height {
             kept: Vec::new(),
             checked: None,
             fetches: BTreeMap::new(),
+            certificate_asks: 0,
             wants: BTreeMap::new(),
         }
     }
@@ -114,6 +117,11 @@ impl Height {
         let lock = self.lock.iter().cloned().map(Entry::Locked);
         let kept = self.kept.iter().map(|(_, changes)| Entry::Changes(changes.clone()));
         lock.chain(kept).chain([Entry::Wished(self.wished)]).collect()
+    }
+
+    /// Whether some notaries get the changes from relays, and not from the leader.
+    pub fn has_followers(&self) -> bool {
+        self.round.relays.len() + 1 < self.committee.notaries.len()
     }
 
     pub fn locked_round(&self) -> Option<u32> {

@@ -37,7 +37,7 @@ impl Notary {
         let news = *wish < (height, round);
         *wish = (height, round).max(*wish);
         if height > self.height.number {
-            self.ahead.insert(from);
+            self.ahead.insert(from, Some(height - 1));
         } else if news && height == self.height.number && round > self.height.round.number {
             self.count_wishes();
         }
@@ -69,7 +69,7 @@ impl Notary {
         let Height { wished, round, .. } = &self.height;
         let is_voting = round.proposal.is_some() && *wished == round.number;
         let disks_ms = if is_voting { self.slow_disks.allowance_ms } else { 0 };
-        round.give_up_at.plus_ms(disks_ms + self.congestion.allowance_ms)
+        round.give_up_at.plus_ms(disks_ms + self.busy_ms())
     }
 
     pub(super) fn keep_time(&mut self) {
@@ -88,6 +88,9 @@ impl Notary {
     }
 
     pub(super) fn enter(&mut self, number: u32) {
+        if self.height.round.proposal.is_some() {
+            self.patience.leader_ran_out_of_time();
+        }
         let Height { committee, intervals, .. } = &self.height;
         self.height.round = Round::new(committee, *intervals, number, self.now.steady);
         self.height.fetches.clear();
@@ -162,13 +165,19 @@ impl Notary {
         let (now, intervals, header) =
             (self.cluster_time(), self.height.intervals, self.tip.header());
         let allowance_ms = self.slow_disks.allowance_ms + self.congestion.allowance_ms;
+        let age_ms =
+            now.minus_ms(self.slow_disks.allowance_ms + self.busy_ms()).ms_since(header.time);
         let round = &mut self.height.round;
-        let now = now.minus_ms(allowance_ms);
-        round.ends_at = round.ends_at.minus_ms(now.ms_since(header.time));
+        round.ends_at = round.ends_at.minus_ms(age_ms);
         round.give_up_at = round.give_up_at.min(round.ends_at);
         if header.round == 0 {
-            let due_ms = intervals.seal_ms + intervals.propose_ms(0) + allowance_ms;
-            self.punctuality.sealed(now.ms_since(before.time) > due_ms);
+            // Patience does not count here, so a slow leader cannot live off that for good.
+            let due_ms = intervals.seal_ms + intervals.propose_ms(0) + 2 * allowance_ms;
+            let is_late = now.ms_since(before.time) > due_ms;
+            self.punctuality.sealed(is_late);
+            if !is_late {
+                self.patience.sealed_in_time();
+            }
             self.notes_punctuality.sealed(self.reports.are_notes_left_out);
         } else {
             self.punctuality.leader_changed();

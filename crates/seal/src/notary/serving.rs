@@ -112,7 +112,7 @@ impl Notary {
         for (from, (node, after)) in std::mem::take(&mut self.row_asks) {
             self.serve_row(from, node, after);
         }
-        let (intervals, busy_ms) = (self.height.intervals, self.congestion.allowance_ms);
+        let (intervals, busy_ms) = (self.height.intervals, self.busy_ms());
         let overlooked = self.reports.sealed(&self.tip, intervals, busy_ms, self.now.steady);
         for (node, report) in self.reports.take_premature() {
             self.on_report(node, report);
@@ -128,8 +128,11 @@ impl Notary {
         self.forward_soon();
     }
 
+    /// Most of what a leader receives is these batches, so a slow one gets fewer.
     fn forward_soon(&mut self) {
-        self.forward_at = Some(self.forwarded_at.plus_ms(self.height.intervals.batch_ms()));
+        let intervals = self.height.intervals;
+        let wait_ms = (intervals.batch_ms() + self.busy_ms() / 2).min(intervals.seal_ms);
+        self.forward_at = Some(self.forwarded_at.plus_ms(wait_ms));
     }
 
     fn pass_on_admissions(&mut self) {

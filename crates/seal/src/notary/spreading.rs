@@ -55,7 +55,7 @@ impl Notary {
         if height == self.height.number && heeded && self.takes_part() {
             self.need(Item::Quorum(phase));
         } else if (height, phase) > (self.height.number, Phase::Prevote) {
-            self.ahead.insert(from);
+            self.ahead.insert(from, Some(height - u64::from(phase == Phase::Prevote)));
         }
     }
 
@@ -104,7 +104,7 @@ impl Notary {
             return;
         }
         let pushed = self.height.round.relays.contains(&self.me());
-        let wait_ms = if pushed { self.height.intervals.hedge_ms() } else { 0 };
+        let wait_ms = if pushed { self.hedge_ms() } else { 0 };
         self.height.fetches.insert(item, (self.now.steady.plus_ms(wait_ms), 0));
     }
 
@@ -118,8 +118,7 @@ impl Notary {
         let now = self.now.steady;
         let due = self.height.fetches.iter().filter(|(_, (at, _))| *at <= now);
         for (item, tries) in due.map(|(&item, &(_, tries))| (item, tries)).collect::<Vec<_>>() {
-            let hedge_ms = self.height.intervals.hedge_ms() + self.congestion.allowance_ms / 4;
-            let wait_ms = hedge_ms * (1 + (tries / RELAY_TRIES).min(8) as u64);
+            let wait_ms = self.hedge_ms() * (1 + (tries / RELAY_TRIES).min(8) as u64);
             self.height.fetches.insert(item, (now.plus_ms(wait_ms), tries + 1));
             if let Some(source) = self.source(tries).filter(|&source| source != self.me()) {
                 self.send(source, Message::Want { height: self.height.number, item });
@@ -127,11 +126,18 @@ impl Notary {
         }
     }
 
+    /// How long to wait for one source before asking another.
+    pub(super) fn hedge_ms(&self) -> u64 {
+        self.height.intervals.hedge_ms() + self.busy_ms() / 4
+    }
+
     fn source(&mut self, tries: usize) -> Option<NodeId> {
         let round = &self.height.round;
         let favourite = self.favourite.filter(|relay| round.relays.contains(relay));
+        // Mostly the leader is still sending, and a second copy would only hold up the rest.
+        let leaders_turn = if self.height.has_followers() { RELAY_TRIES - 1 } else { 0 };
         match tries {
-            0 if round.relays.contains(&self.me()) => Some(round.leader),
+            _ if tries == leaders_turn && round.relays.contains(&self.me()) => Some(round.leader),
             0 if favourite.is_some() => favourite,
             0..RELAY_TRIES => self.lots.pick(&round.relays),
             _ => self.lots.pick(&self.height.committee.notaries),

@@ -28,7 +28,7 @@ impl Notary {
         let (theirs, ours) = ((header.height, proposal.round), (self.height.number, round.number));
         if theirs > ours {
             if header.height > self.height.number {
-                self.ahead.insert(from);
+                self.ahead.insert(from, Some(header.height - 1));
             }
             let signatures = proposal.prevotes.as_ref().map_or(0, |votes| votes.signatures.len());
             if signatures.max(header.passed_over.len()) <= self.rosters.latest().nodes.len() {
@@ -160,10 +160,9 @@ impl Notary {
     /// Also keeps a leader from sealing faster than the others can afford.
     fn is_time_to_judge(&mut self) -> bool {
         let (now, me) = (self.now.steady, self.me());
-        let (gather_ms, seats) =
-            (self.height.intervals.gather_ms(), self.height.committee.notaries.len());
+        let gather_ms = self.height.intervals.gather_ms();
+        let has_followers = self.height.has_followers() && self.height.round.relays.contains(&me);
         let round = &mut self.height.round;
-        let has_followers = round.relays.len() + 1 < seats && round.relays.contains(&me);
         let soonest = now.plus_ms(if has_followers { RELAY_FIRST_MS } else { 0 });
         round.judge_at.get_or_insert(soonest.max(round.began.plus_ms(gather_ms / 2)));
         round.judge_at.take_if(|at| *at <= now).is_some()
@@ -197,7 +196,7 @@ impl Notary {
         let tolerance_ms = intervals.tolerance_ms(header.round);
         // If the last seal was dated ahead, seal time creeps until the clocks catch up.
         let latest = cluster_time.plus_ms(tolerance_ms).max(self.tip.header().time.plus_ms(1));
-        let busy_ms = self.congestion.allowance_ms;
+        let busy_ms = self.busy_ms();
         if !(cluster_time.minus_ms(tolerance_ms + busy_ms)..=latest).contains(&header.time) {
             self.doubt_clocks();
             return true;

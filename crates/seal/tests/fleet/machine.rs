@@ -31,6 +31,8 @@ pub struct Machine {
     pub clock_error_ms: i64,
     /// How long a write takes. Those that are under way at a crash are lost.
     pub write_ms: u64,
+    /// If set, each message takes it time, the same in every run.
+    pub pace: Option<Pace>,
     /// How long it listens for nodes that its roster lacks, when it starts.
     pub listen_ms: u64,
     /// Whether the log stands still, as when its witnesses are gone.
@@ -63,11 +65,19 @@ pub struct Machine {
     process: Option<Process>,
 }
 
+/// What it costs a slow machine to send or receive a message.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    pub message_us: u64,
+    pub bytes_per_us: u64,
+}
+
 #[derive(Clone, Default)]
 pub struct Usage {
     pub cpu_us: u64,
     pub sent_bytes: u64,
     pub sent_messages: u64,
+    pub sent_ledgers: u64,
     pub saved_bytes: u64,
     pub peers: BTreeSet<NodeId>,
 }
@@ -87,7 +97,7 @@ struct Process {
 }
 
 const BLOCK_US: u64 = 1_000_000;
-const BYTES_PER_US: u64 = 125;
+const GIGABIT: Pace = Pace { message_us: 0, bytes_per_us: 125 };
 
 pub fn log_of(blocks: u64) -> Packer {
     let mut log = Packer::new();
@@ -105,6 +115,7 @@ impl Machine {
             side: 0,
             clock_error_ms: 0,
             write_ms: 0,
+            pace: None,
             listen_ms: 0,
             stuck: false,
             closes_early_ms: 0,
@@ -273,14 +284,18 @@ impl Machine {
             turns.next().expect("a deadline that never moves");
             let at_us = at_us.max(span_us.start);
             let mut process = self.process.take().unwrap();
+            let arrived = process.inbox.first_key_value().filter(|(key, _)| key.0 <= at_us);
+            let receiving_us = (self.pace.zip(arrived))
+                .map_or(0, |(pace, (_, (_, message)))| pace.us(encode(message).len() as u64));
             let (sends, cpu_us) = self.turn(&mut process, at_us);
             self.usage.cpu_us += cpu_us;
-            process.busy_us = at_us + if metered { cpu_us } else { 0 };
+            process.busy_us = at_us + if metered { cpu_us } else { receiving_us };
             process.sending_us = process.sending_us.max(process.busy_us);
             for (to, message) in sends {
                 self.usage.sent_messages += u64::from(to != self.node);
-                if metered && to != self.node {
-                    process.sending_us += self.usage.count(to, &message) / BYTES_PER_US;
+                let pace = self.pace.or(metered.then_some(GIGABIT));
+                if let Some(pace) = pace.filter(|_| to != self.node) {
+                    process.sending_us += pace.us(self.usage.count(to, &message));
                 }
                 let delay_us = self.lie.map_or(0, |lie| lie.delay_ms(&message)) * 1_000;
                 all.push((process.sending_us + delay_us, to, message));
@@ -417,10 +432,17 @@ impl Machine {
     }
 }
 
+impl Pace {
+    fn us(self, bytes: u64) -> u64 {
+        self.message_us + bytes / self.bytes_per_us
+    }
+}
+
 impl Usage {
     fn count(&mut self, to: NodeId, message: &Message) -> u64 {
         let bytes = encode(message).len() as u64;
         self.sent_bytes += bytes;
+        self.sent_ledgers += u64::from(matches!(message, Message::Latest(_)));
         self.peers.insert(to);
         bytes
     }

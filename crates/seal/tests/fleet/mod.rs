@@ -17,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 pub use lie::Lie;
-pub use machine::{Machine, Usage, log_of};
+pub use machine::{Machine, Pace, Usage, log_of};
 pub use promises::Promises;
 
 /// 2027-01-01, in microseconds.

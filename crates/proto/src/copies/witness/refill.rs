@@ -6,10 +6,10 @@
 //! an old seal, so the node's own log is lacking until a seal has its present incarnation, and no
 //! earlier seal settles anything.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_check::{Certified, Cluster};
-use inquest_roster::{COPIES, Incarnation, NodeId, Time};
+use inquest_roster::{COPIES, Hash, Incarnation, NodeId, Time};
 
 use super::absences::runs;
 use super::former_duties::FormerDuties;
@@ -37,6 +37,9 @@ pub(super) struct Refill {
     pub former_duties: FormerDuties,
     /// As of the last review.
     lacking: Option<Vec<NodeId>>,
+    /// The seal of that review, and the logs that this node has nothing to do with under it. To find a log's
+    /// keepers among nodes that are mostly late takes long, and such a seal stays the latest for long.
+    unconcerned: Option<(Hash, BTreeSet<NodeId>)>,
 }
 
 /// A copy as it was when it was last seen whole.
@@ -51,14 +54,14 @@ struct Whole {
 impl Refill {
     /// Judges every copy afresh, since the last incarnation may have ended with a lost seal.
     pub fn announced(&mut self, incarnation: Incarnation) {
-        (self.incarnation, self.lacking) = (Some(incarnation), None);
+        (self.incarnation, self.lacking, self.unconcerned) = (Some(incarnation), None, None);
         self.whole.clear();
         self.former_duties = FormerDuties::default();
     }
 
     /// Call it with each roster version, and with the first seal of an era, which may have other rows.
     pub fn roster_changed(&mut self) {
-        self.lacking = None;
+        (self.lacking, self.unconcerned) = (None, None);
     }
 
     /// Whether any copy has turned out not to be whole after all.
@@ -92,7 +95,13 @@ impl Refill {
         let rowless = cluster.roster().active().filter(|&node| seal.row(node).is_none());
         let mut lacking = Vec::new();
         let rows = seal.rows().filter(|row| is_retained(row, cluster.rosters(), seal.time()));
+        let name = seal.seal().header.hash();
+        let known = self.unconcerned.take().filter(|(under, _)| *under == name);
+        let mut unconcerned = known.map(|(_, owners)| owners).unwrap_or_default();
         for owner in rows.map(|row| row.head.signer).chain(rowless) {
+            if unconcerned.contains(&owner) && !replicas.contains_key(&owner) {
+                continue;
+            }
             let sealed = seal.row(owner).map(|row| &row.head.body);
             let keepers = keepers(me, owner, seal, cluster);
             let is_keeper = owner == me || keepers.contains(&me);
@@ -108,6 +117,7 @@ impl Refill {
                 }
                 None => false,
             };
+            unconcerned.extend((!is_keeper && !is_lacking).then_some(owner));
             let replica = replicas.get(&owner);
             let is_whole = || match replica {
                 Some(replica) if owner == me => is_fresh && replica.is_whole(),
@@ -129,6 +139,7 @@ impl Refill {
             }
             lacking.extend(is_lacking.then_some(owner));
         }
+        self.unconcerned = Some((name, unconcerned));
         if is_fresh && lacking.is_empty() {
             self.former_duties.note_ready();
         }
