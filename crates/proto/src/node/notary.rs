@@ -190,6 +190,11 @@ impl NotaryMachine {
         }
         if let Some(seal) = running.notary.latest().filter(|it| it.header.time != self.announced) {
             (self.announced, self.failing) = (seal.header.time, false);
+            if seal.certificate.round > 0 {
+                let leader = self.credentials.cluster.roster().name(seal.header.leader);
+                let (height, rounds) = (seal.header.height, u64::from(seal.certificate.round) + 1);
+                tracing::info!("seal {height} took {rounds} rounds, and was proposed by {leader}");
+            }
             if seal.header.height.is_multiple_of(DRAW_EVERY) {
                 let message = Message::Copy(CopyMessage::Audit(AuditMessage::Draw(seal.clone())));
                 out.push(Output::Send { to: self.credentials.me, message });
