@@ -17,6 +17,7 @@ use crate::{Item, Proposal, Quorum};
 
 pub(super) struct Height {
     pub number: u64,
+    pub began: Time,
     pub roster_version: u32,
     pub committee: Committee,
     pub intervals: Intervals,
@@ -80,6 +81,7 @@ impl Height {
             (Committee::after(tip.seal(), roster, duties), Intervals::of(roster));
         Self {
             number: tip.header().height + 1,
+            began: now,
             roster_version,
             round: Round::new(&committee, intervals, 0, now),
             committee,

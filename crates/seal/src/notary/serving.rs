@@ -8,6 +8,7 @@ use super::Notary;
 use crate::{Admission, Message, Milestone, Report, WitnessedRow};
 
 const MAX_REPORTS_PER_MESSAGE: usize = 64;
+const MAX_OVERDUE_WAIT_MS: u64 = 8_000;
 
 impl Notary {
     pub(super) fn on_report(&mut self, from: NodeId, report: Arc<Report>) {
@@ -128,11 +129,14 @@ impl Notary {
         self.forward_soon();
     }
 
-    /// Most of what a leader receives is these batches, so a slow one gets fewer.
+    /// Most of what a leader receives is these batches, so a slow one gets fewer. While a seal is overdue,
+    /// each report is larger than the last, and only a new leader has use for it. That one is sent all.
     fn forward_soon(&mut self) {
         let intervals = self.height.intervals;
         let wait_ms = (intervals.batch_ms() + self.busy_ms() / 2).min(intervals.seal_ms);
-        self.forward_at = Some(self.forwarded_at.plus_ms(wait_ms));
+        let due = self.height.began.plus_ms(intervals.stale_ms());
+        let overdue_ms = self.forwarded_at.ms_since(due).min(MAX_OVERDUE_WAIT_MS);
+        self.forward_at = Some(self.forwarded_at.plus_ms(wait_ms + overdue_ms));
     }
 
     fn pass_on_admissions(&mut self) {
