@@ -179,7 +179,9 @@ impl Archived for Reader {
     fn block(&self, store: &LogStore, number: u64) -> Option<SignedBlock> {
         let (tail, reaching) = (store.head()?.body, store.reaching(Some(Arc::new(self.clone()))));
         self.find(store, number, |frame, frames| {
-            frame.block(frames).filter(|block| is_proven(block, &tail, &reaching))
+            let signed =
+                frame.block(frames).filter(|it| it.is_signed_by(&self.rosters, store.owner()));
+            signed.filter(|block| is_proven(block, &tail, &reaching))
         })
     }
 }

@@ -175,6 +175,7 @@ fn keep_archiving(handler: &RequestHandler, reader: Reader, goes_on: &dyn Fn() -
     let mut archivist = Archivist::new(board.me, reader.clone());
     while goes_on() {
         let mut has_more = false;
+        handler.shelf.set_archive(Arc::new(reader.under(handler.cluster().rosters().clone())));
         for store in handler.shelf.logs().iter().take_while(|_| goes_on()) {
             retrieve_if_wanted(handler, &archivist);
             has_more |= tend(handler, &mut archivist, store);

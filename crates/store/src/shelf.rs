@@ -8,7 +8,7 @@ use foldhash::fast::FixedState;
 use inquest_check::Cluster;
 use inquest_log::{Page, PageId};
 use inquest_roster::{NodeId, decode, encode};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
 
@@ -92,6 +92,11 @@ impl Shelf {
         Self { archive: Some(archive), ..self.clone() }
     }
 
+    /// For the jobs that take a store [that may wait](LogStore::waiting).
+    pub fn set_archive(&self, archive: Arc<dyn Archived>) {
+        *self.caches.archive.lock() = Some(archive);
+    }
+
     /// Cold blocks are made and read with its rules.
     pub fn set_cluster(&self, cluster: Arc<Cluster>) {
         *self.caches.workshop.cluster.lock() = Some(cluster);
@@ -126,6 +131,8 @@ pub(crate) struct Caches {
     segments: Cache<(StoreId, u64), Segment, UnitWeighter, FixedState>,
     pages: Cache<(NodeId, PageId), Arc<Page>, PageWeight, FixedState>,
     pub workshop: Workshop,
+    /// See [`Shelf::set_archive`].
+    pub archive: Mutex<Option<Arc<dyn Archived>>>,
 }
 
 #[derive(Clone)]
@@ -155,6 +162,7 @@ impl Caches {
                 DefaultLifecycle::default(),
             ),
             workshop: Workshop::default(),
+            archive: Mutex::default(),
             pages: Cache::with_options(pages, PageWeight, hasher(), DefaultLifecycle::default()),
         }
     }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use inquest_check::seal::Excerpt;
 
 use crate::common::{Cluster, eventually};
-use crate::{Fleet, NODES, await_status, copy_folder, files_under};
+use crate::{Fleet, NODES, await_status, copy_folder, files_under, padding};
 
 impl Fleet {
     /// With its nodes down again. Gives the archive's folder, and the digests from before.
@@ -61,6 +61,48 @@ fn a_fleet_that_has_lost_every_disk_recovers_what_the_archive_has() {
     fleet.await_status("RECOVER");
     fleet.cluster.run(&["recover", "--yes"]).ok();
     fleet.assert_has_its_past(&before);
+}
+
+#[test]
+fn a_late_disk_gives_its_writes_back_although_the_fork_is_archived() {
+    // The first file is nearly full.
+    let fleet = Fleet::with_stretches(1, 80_000);
+    let cluster = &fleet.cluster;
+    let [archive, backup] = ["archive", "backup"].map(|it| cluster.dir().join(it));
+    assert_eq!(fleet.files(1), [] as [PathBuf; 0]);
+    copy_folder(&cluster.dir().join("nodes"), &backup);
+    cluster.run(&["lab", "start", "--all"]).ok();
+    let [lost, overwritten] = ["originate(10.5.0.0/16)", "originate(10.6.0.0/16)"];
+    eventually(|| cluster.run(&["put", "r-0", lost, overwritten]).tried());
+    let late = &cluster.witnesses("r-0")[0];
+    cluster.run(&["lab", "down"]).ok();
+
+    let restored = Vec::from_iter(NODES.into_iter().filter(|it| it != late));
+    for node in &restored {
+        std::fs::remove_dir_all(cluster.data_path(node)).unwrap();
+        copy_folder(&backup.join(node), &cluster.data_path(node));
+        cluster.run(&["restore", node]).ok();
+    }
+    cluster.run(&[&["lab", "start"], &restored[..]].concat());
+    fleet.await_status("RECOVER");
+    cluster.run(&["recover", "--yes"]).ok();
+    eventually(|| cluster.run(&["drop", "r-0", overwritten]).tried());
+
+    std::fs::create_dir(&archive).unwrap();
+    cluster
+        .run(&["roster", "archive", &format!("file://{}", archive.display()), "--hot", "2s"])
+        .ok();
+    let (padding, own) = (padding(), cluster.data_path("r-0").join("logs/0/00000000.blocks"));
+    eventually(|| {
+        for verb in ["put", "drop"] {
+            cluster.run(&Vec::from_iter(
+                [verb, "r-0"].into_iter().chain(padding.iter().map(String::as_str)),
+            ));
+        }
+        (!own.exists()).then_some(()).ok_or("the first file stays".into())
+    });
+    cluster.run(&["lab", "start", late]);
+    cluster.await_tuples("r-0", "originate(_)", &["originate(10.2.0.0/16)", lost]);
 }
 
 #[test]

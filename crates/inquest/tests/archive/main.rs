@@ -29,6 +29,11 @@ struct Fleet {
 
 impl Fleet {
     fn with_past(files: u64) -> Self {
+        Self::with_stretches(files, FILE_MS)
+    }
+
+    /// Each stretch ends with a snapshot.
+    fn with_stretches(count: u64, each_ms: u64) -> Self {
         let cluster = Cluster::empty();
         let dir = Dir::new(cluster.dir());
         let links = cluster.file("links.txt", "r-0 r-1\nr-1 r-2\nr-2 r-3\nr-3 r-4\n");
@@ -38,7 +43,7 @@ impl Fleet {
 
         let lab = Lab::open(&dir).unwrap();
         let mut past =
-            Past::begin(&lab, Time::now().minus_ms(files * FILE_MS + AGEING_MS + 30_000), 0)
+            Past::begin(&lab, Time::now().minus_ms(count * each_ms + AGEING_MS + 30_000), 0)
                 .unwrap();
         let write = |past: &mut Past, node, tuples: &[String], present| {
             past.write(node_id(node), lab.changes(tuples, present).unwrap());
@@ -56,10 +61,9 @@ impl Fleet {
         write(&mut past, 0, &["originate(10.1.0.0/16)".into()], false);
         past.run(3_000);
         let to = past.now().to_string();
-        // Enough records for a snapshot, before which alone a file is due.
-        let padding: Vec<_> = (0..2_500).map(|task| format!("evict(pad, t{task})")).collect();
-        for _ in 0..files {
-            past.run(FILE_MS);
+        let padding = padding();
+        for _ in 0..count {
+            past.run(each_ms);
             for present in [true, false] {
                 (0..NODES.len()).for_each(|node| write(&mut past, node, &padding, present));
                 past.run(1_000);
@@ -142,6 +146,11 @@ impl Fleet {
         self.cluster.run(&["lab", "down"]).ok();
         self.cluster.run(&["lab", "start", "--all"]).ok();
     }
+}
+
+/// To put and drop these makes enough records for a snapshot, before which alone a file is due.
+fn padding() -> Vec<String> {
+    (0..2_500).map(|task| format!("evict(pad, t{task})")).collect()
 }
 
 #[track_caller]

@@ -163,4 +163,17 @@ fn seaweedfs_keeps_the_history_of_nodes_that_can_erase_none_of_it() {
     cluster.run(&["get", "r-3", "originate(_)"]).ok();
     server.signal(rustix::process::Signal::CONT);
     assert_eq!(fleet.digests(), before);
+
+    // Without any disk of that log, the other keepers' catalogs still lead to the version that they checked.
+    let keepers = [cluster.witnesses("r-0"), vec!["r-0".into()]].concat();
+    cluster.run(&["lab", "down"]).ok();
+    for node in keepers {
+        std::fs::remove_dir_all(cluster.data_path(&node).join("logs/0")).unwrap();
+    }
+    std::thread::scope(|scope| {
+        // It waits for the command below.
+        scope.spawn(start_all);
+        eventually(|| cluster.run(&["accept-loss", "r-0", "--why", "a fire"]).tried());
+    });
+    assert_eq!(fleet.digests(), before);
 }

@@ -21,7 +21,8 @@ pub(crate) fn ends_below_gaps(store: &LogStore) -> (Vec<Signed<Head>>, Vec<Signe
 
 /// Each of them, of any incarnation.
 pub(crate) fn all_ends_below_gaps(store: &LogStore) -> impl Iterator<Item = Signed<Head>> {
-    let first = store.last_before(store.whole_from()).filter(|&last| last >= store.floor());
+    // Beside an archived file, the disk may have the same numbers of another branch.
+    let first = store.last_before(store.whole_from()).filter(|&it| it >= store.expired_before());
     let lasts = successors(first, |&last| store.last_before(store.run_start(last + 1)));
     lasts.filter_map(|last| Some(store.label(last)?.head))
 }

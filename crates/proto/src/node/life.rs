@@ -72,7 +72,7 @@ impl Life {
         let [(ticks, journal), (_, spare)] = both;
         let records = ticks.iter().map_while(|tick| decode_records(tick).ok()).flatten().collect();
         let rosters = identity.cluster.rosters().clone();
-        let salvage = Salvage::new(rosters.clone(), store.clone());
+        let salvage = Salvage::new(rosters.clone(), store.clone(), identity.tuning.aside);
         let mut replicator = Replicator::new(rosters.clone(), store.clone(), resume, now.steady);
         replicator.reset_reserve(identity.tuning.reserve_bytes);
         let (signer, outbox) = (identity.signer.clone(), Outbox::new());

@@ -86,8 +86,12 @@ pub(super) struct Own<'a> {
 /// None while the store lacks the block that would tell.
 pub(super) fn is_abandoned(store: &LogStore, head: &Head) -> Option<bool> {
     let Some(number) = head.blocks.checked_sub(1) else { return Some(false) };
-    if head.blocks > store.head()?.body.blocks {
+    let tail = store.head()?.body;
+    if head.blocks > tail.blocks {
         return Some(true);
+    }
+    if number < store.archived_until() {
+        return Log::new(&tail, &store.in_passing()).begins_with(head).ok().map(|is_in| !is_in);
     }
     Some(store.label(number)?.head.body.root != head.root)
 }

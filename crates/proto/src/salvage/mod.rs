@@ -23,13 +23,15 @@ mod stranded;
 mod verdict;
 
 use std::collections::BTreeMap;
+use std::sync::mpsc::{Receiver, TryRecvError, channel};
 
 use inquest_check::LostSpan;
 use inquest_check::seal::SealedLoss;
-use inquest_log::Head;
+use inquest_log::{Head, Read};
 use inquest_roster::{Hash, NodeId, Position, Rosters, Signed, Signer, Time};
 use inquest_store::LogStore;
 
+use crate::Aside;
 use crate::copies::{CopyMessage, Outbox};
 use crate::recorder::{Moment, Recorder};
 use branch::{Branch, Fork, was_quarantined};
@@ -39,9 +41,9 @@ use lost_log::LostLog;
 use order::Lineages;
 pub(crate) use remnants::{Remains, carry_past_oversize};
 pub(crate) use stranded::{Stranded, unmarked};
-use verdict::{Present, Since, Verdict};
+use verdict::{Verdict, Verdicts};
 
-/// How many writes are looked up and given in one tick.
+/// How many writes are given in one tick.
 const WRITES_PER_TICK: usize = 64;
 const POLL_MS: u64 = 20;
 /// How many branches with a missing block are taken from one keeper in one incarnation.
@@ -51,6 +53,7 @@ const MAX_BROKEN: usize = 64;
 pub(crate) struct Salvage {
     rosters: Rosters,
     store: LogStore,
+    aside: Aside,
     /// Only a branch that ends at one of these times is taken.
     spans: Vec<LostSpan>,
     /// At most one from each keeper, so that a slow one holds up only its own.
@@ -73,18 +76,21 @@ struct Restoring {
     writes: Vec<Stranded>,
     /// The recorder knows which keys have been written from here on.
     traced_from: Position,
-    /// Read once the stored blocks have reached that far.
-    since: Option<Since>,
+    /// Begun once the stored blocks have reached that far.
+    judging: Option<Receiver<Verdicts>>,
+    /// One for each of the `writes`, once that is done.
+    verdicts: Vec<Read<Verdict>>,
     restored: usize,
     conflicts: usize,
 }
 
 impl Salvage {
-    pub fn new(rosters: Rosters, store: LogStore) -> Self {
+    pub fn new(rosters: Rosters, store: LogStore, aside: Aside) -> Self {
         Self {
             spans: doubts(&rosters, store.owner()).collect(),
             rosters,
             store,
+            aside,
             branches: BTreeMap::new(),
             restoring: None,
             settled: BTreeMap::new(),
@@ -238,14 +244,16 @@ impl Salvage {
             let (own, fork) =
                 (branch::Own { rosters, store, settled }, branch.locate(store, lineages));
             let writes = branch.take_writes(&fork, &own, || recorder.given());
-            let (traced_from, since) = (recorder.trace_writes(true), None);
+            let (traced_from, (judging, verdicts)) =
+                (recorder.trace_writes(true), Default::default());
             Restoring {
                 keeper,
                 branch,
                 fork,
                 writes,
                 traced_from,
-                since,
+                judging,
+                verdicts,
                 restored: 0,
                 conflicts: 0,
             }
@@ -259,29 +267,34 @@ impl Salvage {
         now: Moment,
         work: &mut Restoring,
         recorder: &mut Recorder,
-    ) -> inquest_log::Read<()> {
+    ) -> Read<()> {
         let head = recorder.head();
         if work.writes.is_empty() || head.end < work.traced_from {
             return Ok(());
         }
-        let pages = self.store.in_passing();
-        let Self { rosters, store, lineages, .. } = &*self;
-        let present = Present { log: inquest_log::Log::new(&head, &pages), store, rosters };
-        if work.since.is_none() {
-            work.since = Since::read(&present, work.fork)?;
+        if work.verdicts.is_empty() {
+            let judging = work.judging.take().unwrap_or_else(|| self.judge(work, head));
+            match judging.try_recv() {
+                Ok(verdicts) => work.verdicts = verdicts?,
+                Err(TryRecvError::Disconnected) => return Ok(()),
+                Err(TryRecvError::Empty) => {
+                    work.judging = Some(judging);
+                    return Ok(());
+                }
+            }
+            work.writes.truncate(work.verdicts.len());
         }
-        let Some(since) = &work.since else {
-            work.writes.clear();
-            return Ok(());
-        };
+        let lineages = &self.lineages;
         for _ in 0..WRITES_PER_TICK {
-            let Some(write) = work.writes.last() else { break };
+            let Some((write, &verdict)) = work.writes.last().zip(work.verdicts.last()) else {
+                break;
+            };
             let key = write.tuple.key();
             recorder.settle_conflict(key, |listed| lineages.precedes(listed, write.origin));
             // Most writes of a lost log were taken when its loss was accepted.
             let is_settled =
                 recorder.has_traced(key) || work.branch.is_lost_log && recorder.shows(write);
-            match (!is_settled).then(|| since.judge(write, &present, lineages)).transpose()? {
+            match (!is_settled).then_some(verdict).transpose()? {
                 None | Some(Verdict::Superseded) => {}
                 Some(Verdict::Unordered) => {
                     work.conflicts += usize::from(recorder.note_conflict(write))
@@ -292,8 +305,21 @@ impl Salvage {
                 }
             }
             work.writes.pop();
+            work.verdicts.pop();
         }
         Ok(())
+    }
+
+    /// On another thread, since the log after the fork may be in the archive.
+    fn judge(&self, work: &Restoring, head: Head) -> Receiver<Verdicts> {
+        let (writes, fork, (tell, told)) = (work.writes.clone(), work.fork, channel());
+        let (store, rosters, order) =
+            (self.store.clone(), self.rosters.clone(), self.lineages.clone());
+        (self.aside)(Box::new(move || {
+            let _ =
+                tell.send(verdict::judge_all(&writes, (fork, &order), (&store, &head), &rosters));
+        }));
+        told
     }
 
     fn finish(&mut self, now: Moment, from: Time, work: Restoring) {

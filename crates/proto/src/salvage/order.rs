@@ -20,7 +20,7 @@ use crate::copies::branches::partition_point;
 const MAX_INCARNATIONS: usize = 1_024;
 
 /// The incarnations that have written each branch that is known, the oldest first.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Lineages(Vec<Vec<Incarnation>>);
 
 impl Lineages {

@@ -11,6 +11,7 @@ use inquest_store::SignedBlock;
 const RESTORED: &str = "[restored; first given at ";
 
 /// A write in an abandoned block.
+#[derive(Clone)]
 pub(crate) struct Stranded {
     pub position: Position,
     /// When its client gave it.

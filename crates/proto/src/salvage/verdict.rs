@@ -21,8 +21,25 @@ pub(super) enum Verdict {
     Unordered,
 }
 
+/// One for each write, in their order. None at all if nothing tells which keys were written again.
+pub(super) type Verdicts = Read<Vec<Read<Verdict>>>;
+
+/// Holds `writes` against the log up to `head`. It may wait for the archive.
+pub(super) fn judge_all(
+    writes: &[Stranded],
+    (fork, order): (Fork, &Lineages),
+    (store, head): (&LogStore, &Head),
+    rosters: &Rosters,
+) -> Verdicts {
+    let store = &store.waiting();
+    let pages = store.in_passing();
+    let present = Present { log: Log::new(head, &pages), store, rosters };
+    let Some(since) = Since::read(&present, fork)? else { return Ok(Vec::new()) };
+    Ok(writes.iter().map(|write| since.judge(write, &present, order)).collect())
+}
+
 /// The writes of the log that a branch may lack.
-pub(super) struct Since {
+struct Since {
     fork: Fork,
     /// See [`between_losses`].
     stretches: Vec<Range<Position>>,
@@ -32,19 +49,19 @@ pub(super) struct Since {
 }
 
 /// The node's own log.
-pub(super) struct Present<'a> {
-    pub log: Log<'a>,
-    pub store: &'a LogStore,
-    pub rosters: &'a Rosters,
+struct Present<'a> {
+    log: Log<'a>,
+    store: &'a LogStore,
+    rosters: &'a Rosters,
 }
 
 impl Since {
     /// None if the whole log has been lost since, so that nothing tells which keys were written again.
-    pub fn read(Present { log, store, .. }: &Present, fork: Fork) -> Read<Option<Self>> {
+    fn read(Present { log, store, .. }: &Present, fork: Fork) -> Read<Option<Self>> {
         if log.loss_before(log.head().closed)? > Some(fork.shared.closed) {
             return Ok(None);
         }
-        let kept = store.label(store.expired_before()).map_or(0, |first| first.previous.end);
+        let kept = store.any_label(store.expired_before()).map_or(0, |first| first.previous.end);
         let stretches = between_losses(log, fork.shared.end.max(kept))?;
         let (mut unchanged, mut reader) = (BTreeMap::new(), UnchangedReader::default());
         for stretch in stretches.iter().rev() {
@@ -58,7 +75,7 @@ impl Since {
         Ok(Some(Self { fork, stretches, unchanged }))
     }
 
-    pub fn judge(&self, write: &Stranded, present: &Present, order: &Lineages) -> Read<Verdict> {
+    fn judge(&self, write: &Stranded, present: &Present, order: &Lineages) -> Read<Verdict> {
         let rivals = self.rivals(write.tuple.key(), present)?;
         Ok(if rivals.iter().any(|&rival| order.precedes(write.origin, rival)) {
             Verdict::Superseded
@@ -105,8 +122,13 @@ impl Since {
 impl Present<'_> {
     fn origin_at(&self, position: Position) -> Read<Origin> {
         let number = self.log.block_at(position)?.number;
-        let label = self.store.label(number).ok_or(Unread::Missing(PageRef::NONE))?;
-        let previous = self.store.label_of(&label.previous).map(|it| it.head);
+        let label_at = |number| self.store.any_label(number).ok_or(Unread::Missing(PageRef::NONE));
+        let label = label_at(number)?;
+        let archived = self.store.expired_before()..self.store.archived_until();
+        let previous = match number.checked_sub(1).filter(|it| archived.contains(it)) {
+            Some(before) => Some(label_at(before)?.head),
+            None => self.store.label_of(&label.previous).map(|it| it.head),
+        };
         let writer = writer(&label.head, previous.as_ref(), self.rosters);
         Ok(Origin { position, is_exact: true, ..writer })
     }

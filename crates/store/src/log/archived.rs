@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{LogStore, State};
 use crate::segment::Segment;
-use crate::{Catalog, SEGMENT_BLOCKS, SignedBlock};
+use crate::{Catalog, Label, SEGMENT_BLOCKS, SignedBlock};
 
 const SUFFIX: &str = ".archived";
 const MAX_RECEIPT_BYTES: u64 = 1 << 20;
@@ -34,7 +34,7 @@ pub trait Archived: Send + Sync {
         is_it: &mut dyn FnMut(Packed) -> bool,
     );
 
-    /// One that is proven to be of the store's log.
+    /// One that is proven to be of the store's log, under its owner's signature.
     fn block(&self, store: &LogStore, number: u64) -> Option<SignedBlock>;
 }
 
@@ -108,6 +108,16 @@ impl LogStore {
     /// The same store, which also reads its archived pages and blocks.
     pub fn reaching(&self, archive: Option<Arc<dyn Archived>>) -> Self {
         Self(self.0.clone(), archive)
+    }
+
+    /// One that reaches the node's archive, if it has any. Only for a thread that nothing waits for.
+    pub fn waiting(&self) -> Self {
+        self.reaching(self.0.caches.archive.lock().clone())
+    }
+
+    /// As [`Self::label`], and for a reaching store also that of an archived block.
+    pub fn any_label(&self, number: u64) -> Option<Label> {
+        self.label(number).or_else(|| Some(self.archived_block(number)?.label))
     }
 
     /// Blocks before this one are left to the archive.
