@@ -30,7 +30,7 @@ pub trait Objects: Send + Sync {
     /// Stores an object durably, unless there is one of that name. After an error it may be stored or not.
     fn create(&self, name: &str, bytes: Bytes) -> io::Result<()>;
     fn replace(&self, name: &str, bytes: Bytes) -> io::Result<()>;
-    /// As much of `range` as the object has, and its version. [`ErrorKind::NotFound`] if there is none.
+    /// As much of `range` as the object has, and its version. [`ErrorKind::NotFound`] if it has none of that.
     fn read(
         &self,
         name: &str,
@@ -143,8 +143,12 @@ impl Objects for Real {
         range: Range<u64>,
     ) -> io::Result<(Bytes, Version)> {
         let (path, patience) = (path(name)?, patience_for(range.end - range.start));
-        let (range, version) = (Some(range.into()), version.clone());
+        let (start, range, version) = (range.start, Some(range.into()), version.clone());
         self.wait(patience, async {
+            if self.root.is_some() && self.store.head(&path).await?.size <= start {
+                let (path, source) = (path.to_string(), "it ends before that range".into());
+                return Err(object_store::Error::NotFound { path, source });
+            }
             let options = GetOptions { range, version, ..GetOptions::default() };
             let found = self.store.get_opts(&path, options).await?;
             let version = found.meta.version.clone();
@@ -238,6 +242,7 @@ mod tests {
         objects.create("a/c/d", "".into()).unwrap();
         assert_eq!(objects.folders("a").unwrap(), ["a/c"]);
         assert_eq!(objects.list("a", 1).unwrap().len(), 1);
+        assert_eq!(objects.read("a/c/d", &None, 0..1).unwrap_err().kind(), ErrorKind::NotFound);
         objects.delete("a/c/d").unwrap();
         objects.delete("a/b").unwrap();
         assert_eq!(objects.read("a/b", &None, 0..1).unwrap_err().kind(), ErrorKind::NotFound);

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use http_body_util::{BodyExt, Limited};
+use hyper::StatusCode;
 use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{Client, connect};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -95,13 +96,21 @@ impl HttpConnector for Hyper {
 #[async_trait]
 impl HttpService for Hyper {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let response = self.0.request(request).await.map_err(|error| {
+        let has_version = request.uri().query().is_some_and(|it| it.contains("versionId="));
+        let mut response = self.0.request(request).await.map_err(|error| {
             let kind =
                 if error.is_connect() { HttpErrorKind::Connect } else { HttpErrorKind::Request };
             let first: &dyn std::error::Error = &error;
             let cause = std::iter::successors(Some(first), |it| it.source()).last();
             HttpError::new(kind, io::Error::other(cause.unwrap_or(first).to_string()))
         })?;
+        // A liar can cut its object short, or name a version that is none. The store has not failed then.
+        let status = response.status();
+        if status == StatusCode::RANGE_NOT_SATISFIABLE
+            || has_version && status == StatusCode::BAD_REQUEST
+        {
+            *response.status_mut() = StatusCode::NOT_FOUND;
+        }
         let broken = |error| HttpError::new_boxed(HttpErrorKind::Interrupted, error);
         let bounded = |body| Limited::new(body, MAX_RESPONSE_BYTES).map_err(broken);
         Ok(response.map(|body| HttpResponseBody::new(bounded(body))))

@@ -79,6 +79,9 @@ fn a_late_disk_gives_its_writes_back_although_the_fork_is_archived() {
 
     let restored = Vec::from_iter(NODES.into_iter().filter(|it| it != late));
     for node in &restored {
+        // Only a real process writes this file.
+        std::fs::copy(cluster.data_path(node).join("identity"), backup.join(node).join("identity"))
+            .unwrap();
         std::fs::remove_dir_all(cluster.data_path(node)).unwrap();
         copy_folder(&backup.join(node), &cluster.data_path(node));
         cluster.run(&["restore", node]).ok();
@@ -86,6 +89,7 @@ fn a_late_disk_gives_its_writes_back_although_the_fork_is_archived() {
     cluster.run(&[&["lab", "start"], &restored[..]].concat());
     fleet.await_status("RECOVER");
     cluster.run(&["recover", "--yes"]).ok();
+    cluster.run(&["roster", "retire", late]).ok();
     eventually(|| cluster.run(&["drop", "r-0", overwritten]).tried());
 
     std::fs::create_dir(&archive).unwrap();

@@ -154,6 +154,10 @@ fn seaweedfs_keeps_the_history_of_nodes_that_can_erase_none_of_it() {
     // The keepers go on reading the version that they have checked.
     assert_eq!(server.request(uploader, "PUT", &own, &junk).0, 200);
 
+    // An empty catalog of a later file is no failure of the store.
+    let later = own.replace("/blocks/00000000/", "/catalogs/00000001/");
+    assert_eq!(server.request(uploader, "PUT", &later, &["--data-binary", ""]).0, 200);
+
     // While it hangs, old questions have a gap, and all else goes on.
     cluster.run(&["lab", "down"]).ok();
     server.signal(rustix::process::Signal::STOP);
