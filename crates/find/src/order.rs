@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use inquest_check::{LogQuery, Verifier};
+use inquest_check::{LogQuery, Task, Verifier};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::{Pattern, TableId, Value};
 
@@ -65,6 +65,14 @@ impl Order {
             next.now.push((node, query));
         }
         next
+    }
+
+    /// A search for an offence replays a long span, and leads to no vertex. The trail and all confirmations would
+    /// wait for it, so it goes with the confirmations. True if the task is such a search.
+    pub fn hold_if_long(&mut self, node: NodeId, task: &Task) -> bool {
+        let Task::Query(query @ LogQuery::OffenceIn(_)) = task else { return false };
+        self.held.push((node, query.clone()));
+        true
     }
 
     /// What was held back, for when nothing else is left to do.

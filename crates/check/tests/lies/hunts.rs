@@ -35,6 +35,22 @@ fn a_hunt_with_pauses_is_folded_to_its_first_change() {
 }
 
 #[test]
+fn the_senders_of_a_folded_hunt_are_replayed_in_the_requests_that_confirm_their_sends() {
+    let mut stage = mesh();
+    stage.retract(0, ORIGIN);
+    rounds(&mut stage, 12);
+    let subject = Subject::Burst { node: id(ASKED), pattern: stage.pattern(ROUTE) };
+    let mut confirms_too = Vec::new();
+    stage.start(stage.question(subject)).run(|source, request| {
+        if request.tasks.iter().any(|it| matches!(it, Task::Query(LogQuery::OffenceIn(_)))) {
+            confirms_too.push(request.tasks.iter().any(Task::only_confirms));
+        }
+        stage.reply(source, request)
+    });
+    assert!(confirms_too.len() > 1 && !confirms_too.contains(&false), "{confirms_too:?}");
+}
+
+#[test]
 fn no_lead_is_sought_to_a_withdrawal_in_a_log_that_nobody_serves() {
     let mut stage = mesh();
     stage.put(0, "link(r-9, 9)");
