@@ -39,8 +39,8 @@ The first part is probably the 2,400 signatures of each seal. At 50 a second it 
 
 | change | CPU for a question, ms | |
 |---|---|---|
-| A borrowed page keeps its place in the cache, jobs are boxed, and a request sorts its ids once | Warm: 102 to 97, and 79 to 78 in another run | Kept |
-| Up to 256 MB of the cached pages that are read again stay decoded | Warm: 97 to 92, and 78 to 72. Replaced after 40 questions: 108 to 106. Cold: 135 to 134. | Kept. With 64 MB one run gained as much, and one nothing. |
+| A borrowed page keeps its place in the cache, jobs are boxed, and a request sorts its ids once | Warm: 102 to 97, and 79 to 78 in another run | Kept. The builds also differed by a few unrelated commits. |
+| Up to 256 MB of the cached pages that are read again stay decoded | Warm: 97 to 92, and 78 to 72. Replaced after 40 questions: 108 to 106. Cold: 135 to 134. | Kept. With 64 MB one run gained as much, one nothing, and an overloaded one lost 15%, where 256 MB gained 5. |
 | A hunt's senders are replayed beside the confirmations, and not before them | The same | Kept. The mean wait of 15 `why`s of withdrawals went from 470 to 456 ms, and from 532 to 506. |
 | [Fewer copies and allocations for each page of a reply](the-askers-cpu.patch) | Cold: 110 and 111 before, 112 and 112 after | Not kept. `Fetched::add` fell from 2.9 to 1.4% of the profile, and nothing showed in the total. |
 | A job keeps its own pages decoded | Warm: 72 either way | Not kept |
@@ -53,7 +53,7 @@ A decoded page is lent only under its log, id and hash, and never from a block t
 ## Wrong guesses
 
 - That questions repeat one another's tasks, or their own. That is 1% of the tasks' time.
-- That to share decoded pages would save most of the decoding. A cold client decodes most pages for the first time, and a hit misses the processor's cache five times.
+- That to share decoded pages would save most of the decoding. A cold client decodes most pages for the first time, and to look up a shared one is not free: 4% of a warm client.
 - That the slowest wait under load comes from the order in which questions get the cores.
 
 ## Not built
