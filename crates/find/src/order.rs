@@ -47,7 +47,7 @@ impl Order {
         let mut next = Next::default();
         for (node, query) in found {
             if query.only_confirms() {
-                self.held.push((node, query));
+                self.held.extend((!is_needless(node, &query, verifier)).then_some((node, query)));
                 continue;
             }
             if let Some(met) = Met::by(node, &query, verifier) {
@@ -99,6 +99,15 @@ impl Order {
             |&(&table, &times): &(&TableId, &usize)| times > 1 || table == met.message.table();
         let tables = self.tables.iter().filter(recurs).map(|(&table, _)| table).collect();
         Some(Family { first_column, tables, time, wanted: met.wanted })
+    }
+}
+
+/// Whether it would only confirm that a peer sent nothing, long after that fell silent.
+fn is_needless(peer: NodeId, query: &LogQuery, verifier: &Verifier) -> bool {
+    match *query {
+        LogQuery::Told(ref sends) => verifier.was_silent(peer, sends.window.from),
+        LogQuery::Sent { held: None, time, .. } => verifier.was_silent(peer, time),
+        _ => false,
     }
 }
 

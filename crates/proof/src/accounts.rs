@@ -92,7 +92,7 @@ impl<'w> Prover<'w> {
         under: Option<usize>,
     ) -> Result<Option<&'w Finding>, Trust> {
         if !is_linked {
-            if self.was_silent(peer, from) {
+            if self.verifier.was_silent(peer, from) {
                 return Ok(None);
             }
             match self.find(peer, &Task::Query(question.clone())) {
@@ -102,14 +102,6 @@ impl<'w> Prover<'w> {
             }
         }
         self.query(peer, question, under).map(Some).ok_or_else(|| self.unconfirmed(peer))
-    }
-
-    /// Whether a node's sealed log ends so long before a time that no session in it can have lasted.
-    pub(crate) fn was_silent(&self, node: NodeId, time: Time) -> bool {
-        self.seal.row(node).is_none_or(|row| {
-            let hold_ms = self.cluster.longest_hold_ms(row.head.roster_version);
-            row.head.body.closed.plus_ms(hold_ms) < time
-        })
     }
 
     /// Unless the sender's log `is_whole`, a receive can be in doubt only for lack of its send.

@@ -128,7 +128,7 @@ impl Prover<'_> {
 
     /// False also while the finding is wanted.
     fn is_unquiet(&mut self, node: NodeId, question: &Task, from: Time) -> bool {
-        !self.was_silent(node, from)
+        !self.verifier.was_silent(node, from)
             && self.find(node, question).is_some_and(|it| !matches!(it, Ok(Finding::Quiet(true))))
     }
 

@@ -199,6 +199,14 @@ impl Verifier {
         true
     }
 
+    /// Whether a node's sealed log ends so long before a time that no session in it can have lasted.
+    pub fn was_silent(&self, node: NodeId, time: Time) -> bool {
+        self.seal.row(node).is_none_or(|row| {
+            let hold_ms = self.cluster.longest_hold_ms(row.head.roster_version);
+            row.head.body.closed.plus_ms(hold_ms) < time
+        })
+    }
+
     /// None if the node has sealed nothing.
     pub fn open(&self, node: NodeId) -> Option<LogCheck> {
         self.open_under(node, &self.meter)

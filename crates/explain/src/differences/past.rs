@@ -160,6 +160,13 @@ impl<'w> Past<'w> {
         Ok(self.has_notes())
     }
 
+    /// Asks for all that [`Self::take_notes`] needs, although other findings are wanted too.
+    pub fn ask_for_notes(mut self, graph: &mut Graph<'w>) {
+        let others = std::mem::take(&mut graph.wanted);
+        let _asked_again_later = self.take_notes(graph);
+        graph.wanted.splice(..0, others);
+    }
+
     /// Holds the notes of some nodes against their records. Returns whether the trials must run again.
     pub fn check_notes(&mut self, graph: &mut Graph<'w>, nodes: &[NodeId]) -> bool {
         let parts = self.queries.iter().zip(&mut self.notes);

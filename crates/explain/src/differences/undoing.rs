@@ -114,6 +114,10 @@ impl<'w> WhyTrials<'w> {
         let period = Some(self.window.unwrap_or(self.near[0]));
         let mut past = self.past(graph, period.filter(|it| !self.lawless.contains(it))?);
         let believed = self.believed(graph, &mut past);
+        if !graph.wanted.is_empty() {
+            past.ask_for_notes(graph);
+            return None;
+        }
         past.take_notes(graph).ok().filter(|&has_notes| has_notes)?;
         let (mut round, unmodelled) = self.first_round(graph, &mut past, believed).ok().unzip();
         let Unmodelled { ends, overruled, .. } = unmodelled.unwrap_or_default();
@@ -137,9 +141,7 @@ impl<'w> WhyTrials<'w> {
     pub fn ask_ahead(self, graph: &mut Graph<'w>) {
         let period = self.window.unwrap_or(self.near[0]);
         if self.change.spans_window && period.since.plus_ms(1) == graph.question.scope.from {
-            let others = std::mem::take(&mut graph.wanted);
-            let _asked_again_later = self.past(graph, period).take_notes(graph);
-            graph.wanted.splice(..0, others);
+            self.past(graph, period).ask_for_notes(graph);
         }
     }
 
