@@ -124,7 +124,7 @@ Smaller ones:
 
 - Whole questions were measured only with a narrower check than today's, and on 80 nodes. See the [figures](decisions/filed-blocks.md).
 - Recording is about 0.5 µs an event dearer in `examples/pack`, and was not compared on running nodes.
-- The nodes spend 450 ms on a question on 2,400 nodes, against a goal of 20. [The bundles that it opens](decisions/the-cost-of-a-lookup.md) take more than the goal by themselves, so it needs fewer lookups.
+- The nodes spend 450 ms on a question on 2,400 nodes, against a goal of 20. [The bundles that it opens](decisions/the-cost-of-a-lookup.md) take more than the goal by themselves, and [each lookup serves a check](decisions/what-a-typical-question-reads.md).
 - No liar of the lab files a stray record. Only `strays.rs` tests that lie.
 - Proofs without a hunt are mostly 5 to 20% larger, and a whole batch takes about four times the bytes.
 
