@@ -19,6 +19,9 @@ const MAX_BUNDLES: usize = 256;
 /// Asking whether to go on costs more than a visit to a page that is at hand.
 const VISITS_PER_LOOK: u32 = 32;
 const USUAL_PAGES: usize = 128;
+const USUAL_PAGE_BYTES: usize = 512;
+/// With its last page, a reply still fits in a message.
+const MAX_GROWN_BYTES: usize = 3 * MAX_REPLY_BYTES;
 
 pub(crate) struct Reading<'a> {
     store: &'a dyn Pages,
@@ -105,10 +108,15 @@ impl<'a> Reading<'a> {
 
     fn is_over(&self, looks: bool) -> bool {
         let bytes = self.bytes();
-        if bytes > MAX_REPLY_BYTES || looks && (self.is_enough)(bytes) {
+        if bytes > self.most_bytes() || looks && (self.is_enough)(bytes) {
             self.is_over.store(true, Relaxed);
         }
         self.is_over.load(Relaxed)
+    }
+
+    /// A task that outlasts a reply starts again, and passes the pages that the asker has by then. So replies grow with those.
+    fn most_bytes(&self) -> usize {
+        (self.have.len() * USUAL_PAGE_BYTES).clamp(MAX_REPLY_BYTES, MAX_GROWN_BYTES)
     }
 
     fn hold(&self, page: &Arc<Page>, is_needed: bool) {

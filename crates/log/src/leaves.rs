@@ -57,7 +57,7 @@ impl Leaves {
     }
 
     pub fn keep(&self, run: (u64, Part), tree: &Tree, leaf: Leaf) -> Read<Arc<Leaf>> {
-        tree.rows(&leaf)?;
+        tree.first_position(&leaf)?;
         let (leaf, mut runs) = (Arc::new(leaf), self.runs.write());
         if runs.len() >= MAX_REMEMBERED_RUNS {
             runs.clear();

@@ -23,15 +23,13 @@ use tokio::time::timeout;
 use crate::app::Withdrawal;
 use crate::board::Board;
 use crate::inboxes::Inboxes;
+use crate::part::Part;
 use crate::{App, gossip, loss};
 
 /// Requests that wait for a seal or a confirmation.
 pub(crate) const MAX_WAITING: usize = 4_096;
 /// A reply with blocks or evidence ends at the first item beyond this.
 const REPLY_BYTES: usize = 4 << 20;
-/// A long read is sent in parts of at least this size, so that the asker sees it get on.
-const PART_EVERY: Duration = Duration::from_secs(3);
-const PART_BYTES: usize = 16 << 10;
 /// A witness is often asked beside an owner that is only a little late. It waits this long for the call
 /// to be cancelled, before it spends a second on rebuilding, or reads the archive.
 const REBUILD_AFTER: Duration = Duration::from_millis(50);
@@ -226,9 +224,8 @@ impl RequestHandler {
         };
         let (pages, signer) =
             (NotingDamage { log, is_wanted, first: OnceLock::new() }, self.signer());
-        let due = Instant::now() + PART_EVERY;
-        let is_enough =
-            |bytes| responder.is_abandoned() || (bytes > PART_BYTES && Instant::now() > due);
+        let part = Part::begin(Instant::now());
+        let is_enough = |bytes| responder.is_abandoned() || part.is_due(bytes, Instant::now());
         let mut reply =
             inquest_find::serve_until(&self.cluster(), &signer, &pages, request, &is_enough);
         let damaged = pages.first.into_inner().filter(|_| owner == self.board.me);

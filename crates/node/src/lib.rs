@@ -29,6 +29,7 @@ mod loss;
 mod metrics;
 pub mod monitor;
 mod notes;
+mod part;
 mod queue;
 mod recovery;
 mod respite;

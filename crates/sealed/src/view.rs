@@ -19,6 +19,7 @@ use crate::{Claim, Cluster, Lookup, Reader};
 
 const RECENT_SNAPSHOTS: usize = 32;
 const MAX_REMEMBERED: usize = 256;
+const MANY_RECORDS: usize = 128;
 
 pub struct View<'a> {
     pub cluster: &'a Cluster,
@@ -229,8 +230,8 @@ impl<'a> View<'a> {
         pattern: &Pattern,
         before: Position,
     ) -> Read<Vec<(inquest_log::Key, Record)>> {
-        let with_record = |v: Version| Ok((v.key, self.log.standing(v.position, before)?));
-        self.indexed(pattern, before)?.into_iter().map(with_record).collect()
+        let with_record = |v: &Version| Ok((v.key.clone(), self.log.standing(v.position, before)?));
+        read_in_log_order(&self.indexed(pattern, before)?, |it| it.position, with_record)
     }
 
     /// The index entries of [`View::live`], which cost no page of records.
@@ -396,6 +397,23 @@ fn remembered<K: Eq + std::hash::Hash, V: Clone>(
     }
     memo.insert(key, value.clone());
     Ok(value)
+}
+
+/// What `read` gives for each item. Many are read by position, since records that are neighbours by key lie on
+/// different pages, and a whole table has more of those than a reader keeps.
+pub(crate) fn read_in_log_order<'i, I, T>(
+    items: &'i [I],
+    position: impl Fn(&I) -> Position,
+    read: impl Fn(&'i I) -> Read<T>,
+) -> Read<Vec<T>> {
+    if items.len() < MANY_RECORDS {
+        return items.iter().map(read).collect();
+    }
+    let mut found = Vec::from_iter(items.iter().map(|_| None));
+    for (_, at) in items.iter().map(position).zip(0..).sorted_unstable() {
+        found[at] = Some(read(&items[at])?);
+    }
+    Ok(found.into_iter().flatten().collect())
 }
 
 /// The present tuples among `records` that match.

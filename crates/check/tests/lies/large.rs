@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use inquest_check::{Answer, LogQuery, Question, Subject, Task};
+use inquest_check::{Answer, LogQuery, Question, Subject, Task, View};
 use inquest_find::{Call, Reply, Walk, serve};
+use inquest_log::{Page, PageRef, PageSet, Pages, Read};
 use inquest_roster::{Incarnation, Signer};
 
-use crate::stage::{Stage, id, operator};
+use crate::stage::{Reading, Stage, id, operator};
 
 const PARTS: usize = 2_500;
 
@@ -88,4 +89,57 @@ fn a_large_proof_needs_no_hints_and_gives_its_answer_whatever_starts_it_lists() 
         let offline = proof.check(&stage.cluster).unwrap().answer;
         assert!(Answer { stats: verdict.answer.stats, ..offline } == verdict.answer);
     }
+}
+
+const PREFIXES: usize = 2_000;
+
+fn origin(number: usize) -> String {
+    format!("originate(11.{}.{}.0/24)", number / 256, number % 256)
+}
+
+/// Neighbours by key lie far apart in each log, and a snapshot has them all.
+fn scattered() -> Stage {
+    let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1)]);
+    for number in 0..PREFIXES {
+        stage.put(0, &origin(number * 797 % PREFIXES));
+        if number % 50 == 49 {
+            stage.settle();
+        }
+    }
+    stage.wait(90);
+    stage
+}
+
+struct Counted<'a>(&'a PageSet, AtomicUsize);
+
+impl Pages for Counted<'_> {
+    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
+        self.1.fetch_add(1, Relaxed);
+        self.0.page(reference)
+    }
+}
+
+#[test]
+fn a_whole_table_is_read_page_by_page_and_checked_in_the_same_request() {
+    let stage = scattered();
+    let pattern = stage.pattern("originate(_)");
+    let (head, pages) = (stage.head(0), Counted(&stage.nodes[0].pages, 0.into()));
+    let held = View::new(&stage.cluster, &head, &pages).live(&pattern, head.body.end).unwrap();
+    assert!(held.len() == PREFIXES && held.is_sorted_by_key(|it| &it.0));
+    assert!(pages.1.load(Relaxed) < PREFIXES / 2, "{:?} visits", pages.1);
+
+    let answer = stage.ask(Subject::Get { node: id(0), pattern });
+    assert!(answer.is_clean() && answer.tuples.len() == PREFIXES);
+    assert_eq!(answer.stats.round_trips, 1);
+}
+
+#[test]
+fn one_ignored_withdrawal_among_a_whole_table_names_its_node() {
+    let mut stage = scattered();
+    stage.retract(0, &origin(1_234));
+    let withdrawal = stage.tell(0, 1);
+    stage.admit(1, &withdrawal);
+    stage.wait(2);
+    let answer = stage.ask(Subject::Get { node: id(2), pattern: stage.pattern("route(_)") });
+    assert_eq!((answer.named(), answer.tuples.len()), (vec!["r-1 bad-batch".into()], PREFIXES));
 }

@@ -225,7 +225,15 @@ impl<'w> Prover<'w> {
         let matches: HashSet<_> = resolved.iter().map(|(_, (pattern, _))| *pattern).collect();
         let can_be_hidden = |prefix: &&Pattern| nodes.len() == 1 || matches.contains(prefix);
         for &(node, (pattern, others)) in &resolved {
-            let Some(state) = self.state(node, pattern, None) else { continue };
+            let wanted = self.wanted.len();
+            let Some(state) = self.state(node, pattern, None) else {
+                // Its check reads the same pages, so both travel in one request.
+                if self.wanted.len() > wanted {
+                    let to = self.question.scope.to;
+                    self.find(node, &Task::Query(LogQuery::interval(pattern, to, to)));
+                }
+                continue;
+            };
             let held = state.held.iter().filter_map(|record| record.entry.event());
             self.held.extend(held.map(|event| (node, &event.tuple)));
             self.question_state(node, pattern);

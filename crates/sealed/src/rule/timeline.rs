@@ -13,6 +13,7 @@ pub(crate) use self::listing::Listings;
 use self::listing::{Entry, Listing};
 use super::difference::is_claim;
 use crate::history::all_versions;
+use crate::view::read_in_log_order;
 use crate::{Claim, Lookup, View};
 
 /// How many blocks before a contradiction are searched for a record that a directory hides.
@@ -52,6 +53,9 @@ impl Timeline {
         }
         let listing = Listing::covering(view, &keys, span)?;
         let standing = listing.standing(view, &keys, span.start)?;
+        // The listing keeps what is read.
+        let load = |entry: &&Entry| listing.record(view, entry).map(drop);
+        read_in_log_order(&standing, |it| it.version.position, load)?;
         let changes = &listing.changes[..listing.changes_before(span.end)];
         let changes = &changes[listing.changes_before(span.start).min(changes.len())..];
         let (mut records, mut flaw) = (Vec::with_capacity(standing.len() + changes.len()), None);

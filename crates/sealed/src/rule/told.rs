@@ -11,7 +11,7 @@ use super::Moment;
 use super::acks::{ack_in, acked_by, first_ack};
 use crate::history::all_versions;
 use crate::rule::latest_acks;
-use crate::view::message_out;
+use crate::view::{message_out, read_in_log_order};
 use crate::{Scope, View};
 
 /// Some keys and a span of time. Both ends are included.
@@ -212,8 +212,8 @@ fn standing_before(view: &View, keys: &Pattern, position: Position) -> Read<Vec<
 
 fn standing_at(view: &View, keys: &Pattern, before: Position) -> Read<Vec<(Key, Record)>> {
     let read =
-        |it: Version| Ok((it.key.clone(), view.log.standing_under(&it.key, it.position, before)?));
-    view.indexed(keys, before)?.into_iter().map(read).collect()
+        |it: &Version| Ok((it.key.clone(), view.log.standing_under(&it.key, it.position, before)?));
+    read_in_log_order(&view.indexed(keys, before)?, |it| it.position, read)
 }
 
 /// The versions in the sealed part of a window, and from the position `since` up to it. Also gives the
