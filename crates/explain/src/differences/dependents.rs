@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use foldhash::HashSet;
 use inquest_log::Record;
@@ -14,8 +15,8 @@ use itertools::Itertools;
 use super::past::{Keys, Past, Unfit};
 use super::search::Place;
 use super::tested::AroundRoot;
-use super::trials::{Change, End};
-use crate::graph::Graph;
+use super::trials::{Change, End, Trials, fingerprint};
+use crate::graph::{Graph, KeptTrials};
 
 /// A value that did not last, or outlasted the state in which it came.
 struct Passing {
@@ -26,6 +27,17 @@ struct Passing {
 
 /// Keys, by node and bytes.
 type Changed = BTreeMap<(NodeId, Vec<u8>), Tuple>;
+
+/// What the trial without an input shows.
+#[derive(Default)]
+pub(super) struct Undone {
+    /// The keys that would have other values.
+    changed: Changed,
+    /// Whether the input only undid a change.
+    is_undoing: bool,
+    /// The time of the first change to its own key that it raced, which may have made its removals for it.
+    began: Time,
+}
 
 #[derive(Default)]
 struct Found {
@@ -130,6 +142,28 @@ impl Graph<'_> {
     }
 }
 
+impl Undone {
+    /// None if the input is not among the changes that the past has read.
+    pub fn of<'w>(
+        graph: &Graph<'w>,
+        past: &Past<'w>,
+        input: Place,
+    ) -> Result<Option<(Self, Trials<'w>)>, Unfit> {
+        let mut trials = past.set_up(End::Last, usize::MAX)?;
+        let Some(change) = trials.changes().iter().position(|it| it.place() == Some(input)) else {
+            return Ok(None);
+        };
+        let changed = trials.differences(&trials.set_of([change]));
+        graph.spend(input.0, trials.spent() as usize);
+        let changed = changed?.into_iter().map(|(node, key)| ((node, key.key().to_vec()), key));
+        let Change { time, is_undoing, .. } = trials.changes()[change];
+        let began = (trials.of_its_key(change).map(|it| trials.changes()[it].time))
+            .find(|&it| time.ms_since(it) < RACE_MS)
+            .unwrap_or(time);
+        Ok(Some((Self { changed: changed.collect(), is_undoing, began }, trials)))
+    }
+}
+
 impl Spread<'_, '_> {
     /// `effects` are the keys that the input is known to have changed.
     fn run(&mut self, effects: Vec<(NodeId, Tuple)>) -> Result<Found, Unfit> {
@@ -154,7 +188,7 @@ impl Spread<'_, '_> {
         let (node, input) = self.input;
         let (place, tuple) =
             ((node, input.position), &input.entry.event().ok_or(Unfit::Unlike)?.tuple);
-        let (changed, is_undoing, began) = self.changed(place)?;
+        let Undone { ref changed, is_undoing, began } = *self.undo(place)?;
         let mut queue: VecDeque<_> =
             self.readers(node, tuple)?.into_iter().map(|it| (it, place, false)).collect();
         let (mut found, mut seen) = (Found::default(), HashSet::default());
@@ -272,24 +306,23 @@ impl Spread<'_, '_> {
         Some(made.map(|it| (node, it.position)).collect())
     }
 
-    /// The keys that would have other values without the input, and whether that only undid a change. Also
-    /// the time of the first change to its own key that it raced, which may have made its removals for it.
-    fn changed(&mut self, input: Place) -> Result<(Changed, bool, Time), Unfit> {
-        let mut trials = self.past.trials(self.graph, End::Last, usize::MAX)?;
-        let Some(own) = trials.changes().iter().position(|it| it.place() == Some(input)) else {
-            return Ok(Default::default());
-        };
-        let changed = trials.differences(&trials.set_of([own]));
-        self.graph.spend(input.0, trials.spent() as usize);
-        let changed = changed?.into_iter().map(|(node, key)| ((node, key.key().to_vec()), key));
-        let Change { time, is_undoing, .. } = trials.changes()[own];
-        let began = (trials.of_its_key(own).map(|it| trials.changes()[it].time))
-            .find(|&it| time.ms_since(it) < RACE_MS);
+    /// Each try at the verdict comes to the same states of the past, so a trial is run only for a new one.
+    fn undo(&mut self, input: Place) -> Result<Arc<Undone>, Unfit> {
+        self.past.take_stock(self.graph);
+        let (kept, mut trials) = (&KeptTrials::of(self.graph.verifier).steps, None);
+        let key = [fingerprint(self.past), fingerprint(&("undone", input))];
+        let undone = kept.get(key).unwrap_or_else(|| {
+            let undone;
+            (undone, trials) = Undone::of(self.graph, self.past, input)?.unzip();
+            Ok(undone.map(Arc::new))
+        });
+        kept.keep(key, &undone);
+        let Some(undone) = undone? else { return Ok(Arc::default()) };
         if self.is_whole {
-            let around = AroundRoot { trials, root: own, past: self.past.clone() };
+            let around = AroundRoot { trials, past: self.past.clone() };
             self.graph.trails.tests.around_root = Some(around.into());
         }
-        Ok((changed.collect(), is_undoing, began.unwrap_or(time)))
+        Ok(undone)
     }
 
     /// A belief that has not changed since the input may have had no link to come by, and then no other would have.

@@ -39,9 +39,8 @@ pub(crate) struct Tests<'w> {
 
 /// For `effects`: the trials of the quiet time around the root.
 pub(super) struct AroundRoot<'w> {
-    pub trials: Trials<'w>,
-    /// Its place among their changes.
-    pub root: usize,
+    /// None if an earlier try has run them.
+    pub trials: Option<Trials<'w>>,
     /// What they have read.
     pub past: Past<'w>,
 }

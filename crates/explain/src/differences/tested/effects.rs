@@ -7,6 +7,7 @@ use inquest_sealed::view::message_in;
 use itertools::Itertools;
 
 use super::AroundRoot;
+use crate::differences::dependents::Undone;
 use crate::differences::trials::minus;
 use crate::graph::Graph;
 
@@ -175,8 +176,10 @@ impl<'w> Graph<'w> {
 
     /// One for each vertex.
     fn try_around_root(&mut self) -> Option<Vec<Tried>> {
-        let AroundRoot { mut trials, root, past } =
-            self.trails.tests.around_root.take()?.into_inner();
+        let AroundRoot { trials, past } = self.trails.tests.around_root.take()?.into_inner();
+        let input = self.place_of(self.root?)?;
+        let mut trials = trials.or_else(|| Some(Undone::of(self, &past, input).ok()??.1))?;
+        let root = trials.changes().iter().position(|it| it.place() == Some(input))?;
         let names = self.cluster.latest_program();
         let covered = (0..self.vertices.len()).filter_map(|at| {
             let record =
