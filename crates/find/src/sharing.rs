@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use foldhash::{HashMap, HashSet};
+use inquest_check::notes::{FleetFetch, Lookup};
 use inquest_check::{AtHand, Basis, Cut, Finished, LogCheck, Task, Verifier};
 use inquest_log::{Hashed, Page, PageRef, Pages, Read, Touched, Unread};
 use inquest_roster::NodeId;
@@ -29,13 +30,20 @@ pub(crate) struct Shelf<'a> {
     pub needed: Mutex<HashMap<NodeId, Vouched>>,
     pub verifier: &'a Verifier,
     pub unpacked: &'a Unpacked,
-    pub fetch: Option<Fetch<'a>>,
+    pub fetch: Option<&'a dyn Fetch>,
     /// The jobs that have fetched for this try. The walk's own are lent to the verdict.
     pub errands: Mutex<Vec<Job>>,
+    /// The round trips and bytes of each wait for notes.
+    pub noted: Mutex<Vec<(u32, usize)>>,
 }
 
-/// Gets a job done while the verdict waits, or drops it.
-pub type Fetch<'a> = &'a (dyn Fn(Job) -> Option<Job> + Sync);
+/// Gets what a verdict lacks while that waits. Each gives None once it has taken too long.
+pub trait Fetch: Sync {
+    fn job(&self, job: Job) -> Option<Job>;
+
+    /// With the round trips and bytes that it took.
+    fn notes(&self, lookup: &Lookup) -> Option<(FleetFetch, u32, usize)>;
+}
 
 /// The pages that a proof needs for findings that no job of its walk has run. Each set is under its address.
 #[derive(Default)]
@@ -78,7 +86,7 @@ impl AtHand for Shelf<'_> {
         job.is_shared = false;
         job.check.follow_nothing();
         self.verifier.assign(&mut job.check, vec![task.clone()]);
-        let job = fetch(job)?;
+        let job = fetch.job(job)?;
         let touched = Touched::new(&*job.pages);
         let finished = self.verifier.open(node).filter(|_| job.check.is_open());
         let finished = finished.and_then(|log| log.run_alone(task, &touched));
@@ -88,6 +96,12 @@ impl AtHand for Shelf<'_> {
         drop(touched);
         self.errands.lock().push(job);
         finished
+    }
+
+    fn fetch_notes(&self, lookup: &Lookup) -> Option<FleetFetch> {
+        let (fetched, round_trips, bytes) = self.fetch?.notes(lookup)?;
+        self.noted.lock().push((round_trips, bytes));
+        Some(fetched)
     }
 }
 

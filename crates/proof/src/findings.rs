@@ -12,6 +12,7 @@ use foldhash::HashMap;
 use inquest_lookups::{Basis, Finished, Found, LogCheck, LogQuery, Task};
 use inquest_roster::NodeId;
 use inquest_sealed::Meter;
+use inquest_sealed::notes::{FleetFetch, Lookup};
 use parking_lot::RwLock;
 
 use crate::Verifier;
@@ -38,6 +39,11 @@ pub trait AtHand: Sync {
 
     /// Waits for the pages of a task and runs it, if that is quicker than another try.
     fn fetch(&self, _: NodeId, _: &Task) -> Option<Arc<Finished>> {
+        None
+    }
+
+    /// The same for the pages of a lookup in the fleet's notes.
+    fn fetch_notes(&self, _: &Lookup) -> Option<FleetFetch> {
         None
     }
 }
@@ -118,15 +124,23 @@ impl<'w> Findings<'w> {
         let is_due = !(self.meter.is_spent() || is_left_to_jobs);
         let basis = log.basis(task);
         let run = || is_due.then(|| self.at_hand.run(log, task))?;
-        let finished = self.at_hand.kept(basis, task).or_else(run).or_else(|| {
-            let may_wait = self.is_building.load(Relaxed) && !self.is_lost.load(Relaxed);
-            may_wait.then(|| self.at_hand.fetch(node, task))?
-        });
+        let finished = self
+            .at_hand
+            .kept(basis, task)
+            .or_else(run)
+            .or_else(|| self.may_wait().then(|| self.at_hand.fetch(node, task))?);
         let finished = finished.filter(|it| it.basis() == basis && it.task() == task);
         self.is_lost.fetch_or(finished.is_none(), Relaxed);
         let place = finished.map(|finished| self.taken.push((node, finished)));
         self.places.write().entry(node).or_default().insert(task.clone(), place);
         self.taken_at(place?)
+    }
+
+    /// Gives the question the pages of a lookup, if they are worth a wait.
+    pub(crate) fn wait_for_notes(&self, lookup: &Lookup) -> Option<()> {
+        let fetched = self.may_wait().then(|| self.at_hand.fetch_notes(lookup))??;
+        self.verifier.give_notes(&fetched);
+        Some(())
     }
 
     /// For a try that lacks much. It runs no more tasks itself, since all cores can run them afterwards.
@@ -138,6 +152,10 @@ impl<'w> Findings<'w> {
         let mut taken = Taken::new();
         self.taken.into_iter().for_each(|(node, it)| taken.entry(node).or_default().push(it));
         taken
+    }
+
+    fn may_wait(&self) -> bool {
+        self.is_building.load(Relaxed) && !self.is_lost.load(Relaxed)
     }
 
     fn taken_at(&self, place: usize) -> Option<&Found> {

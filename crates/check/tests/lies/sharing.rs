@@ -3,11 +3,13 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
 
+use inquest_check::notes::{FleetFetch, Lookup};
 use inquest_check::seal::{LossKind, SealedLoss};
 use inquest_check::{Answer, Basis, Cluster, Subject, Task};
-use inquest_find::{Cache, Kept, Lent, PageList, Progress, serve};
-use inquest_log::{Hashed, Packed, Page, PageId, PageRef};
-use inquest_roster::{Hash, NodeId, Time};
+use inquest_find::{Cache, Fetch, Job, Kept, Lent, PageList, Progress, Reply, Request, serve};
+use inquest_log::notes::fleet::FleetRequest;
+use inquest_log::{Hashed, Packed, Page, PageId, PageRef, PageSet};
+use inquest_roster::{Hash, NodeId, Signer, Time};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -86,23 +88,53 @@ fn a_finding_whose_pages_are_gone_is_run_again() {
     assert_eq!(requests(), cold);
 }
 
+/// Fetches at once all that a verdict lacks.
+pub struct Waits<'a> {
+    cluster: Arc<Cluster>,
+    nodes: Vec<(&'a Signer, &'a PageSet)>,
+    /// Nobody serves its log.
+    silent: Option<NodeId>,
+    notary: Notary<'a>,
+}
+
+type Notary<'a> = &'a (dyn Fn(&FleetRequest) -> Vec<Packed> + Sync);
+
+impl<'a> Waits<'a> {
+    pub fn on(stage: &'a Stage, notary: Notary<'a>) -> Self {
+        let nodes = stage.nodes.iter().map(|node| (&node.signer, &node.pages)).collect();
+        let cluster = Cluster::new(stage.cluster.rosters().clone()).unwrap().into();
+        Self { cluster, nodes, silent: None, notary }
+    }
+
+    fn call(&self, source: NodeId, request: &Request) -> Option<Reply> {
+        let (signer, owner) = (self.nodes[source.index()].0, request.head.signer);
+        (Some(owner) != self.silent)
+            .then(|| serve(&self.cluster, signer, self.nodes[owner.index()].1, request))
+    }
+}
+
+impl Fetch for Waits<'_> {
+    fn job(&self, mut job: Job) -> Option<Job> {
+        job.complete(|source, request| self.call(source, request));
+        Some(job)
+    }
+
+    fn notes(&self, lookup: &Lookup) -> Option<(FleetFetch, u32, usize)> {
+        let mut fetch = FleetFetch::new(&self.cluster, vec![lookup.clone()]);
+        fetch.complete(&self.cluster, self.notary);
+        Some((fetch, 1, 0))
+    }
+}
+
 #[test]
 fn a_verdict_that_waits_for_what_it_lacks_gives_the_same_answer() {
     for (seed, silent) in (0..8).flat_map(|seed| [(seed, None), (seed, Some(id(1)))]) {
         let stage = random_run(&mut ChaCha8Rng::seed_from_u64(seed));
         let subject = Subject::Why { node: id(3), pattern: stage.pattern(ROUTE), change: None };
-        let nodes = Vec::from_iter(stage.nodes.iter().map(|node| (&node.signer, &node.pages)));
-        let call = |source: NodeId, request: &inquest_find::Request| {
-            let (signer, owner) = (nodes[source.index()].0, request.head.signer);
-            (Some(owner) != silent)
-                .then(|| serve(&stage.cluster, signer, nodes[owner.index()].1, request))
-        };
+        let waits = Waits { silent, ..Waits::on(&stage, &|_| Vec::new()) };
+        let call = |source, request: &Request| waits.call(source, request);
         let [mut walk, mut plain] = [(); 2].map(|()| stage.start(stage.question(subject.clone())));
-        let fetch = |mut job: inquest_find::Job| {
-            job.complete(call);
-            Some(job)
-        };
-        let waited = walk.conclude_with(Some(&fetch));
+        let waited = walk.conclude_with(Some(&waits));
         assert!(waited.is_some() || silent.is_some(), "it was started again");
         let waited = waited.unwrap_or_else(|| walk.run(call)).answer;
         let offline = walk.proof().check(&stage.cluster).unwrap().answer;

@@ -128,14 +128,17 @@ impl Prover<'_> {
                 Reading::shared(&lookup, &Either(&own.pages, cluster.fleet_pages()), cluster.memo())
             }
         };
-        match known.map_or_else(read, Ok) {
+        let is_final = || own.is_offline || own.asked.lock().contains(&lookup);
+        let waited = |lack| match is_final() || own.lacking.lock().contains(&lookup) {
+            true => Err(lack),
+            false => self.findings.wait_for_notes(&lookup).map_or(Err(lack), |()| read()),
+        };
+        match known.map_or_else(read, Ok).or_else(waited) {
             Ok(found) => {
                 own.read.lock().entry(lookup).or_insert_with(|| found.clone());
                 Some(Some(found).filter(|it| it.is_covered).ok_or(Unfiled::Earlier))
             }
-            Err(_) if own.is_offline || own.asked.lock().contains(&lookup) => {
-                Some(Err(Unfiled::Withheld))
-            }
+            Err(_) if is_final() => Some(Err(Unfiled::Withheld)),
             Err(_) => {
                 own.lacking.lock().insert(lookup);
                 self.wanted.push((NOTARIES, Task::Query(LogQuery::Notes(Box::default()))));

@@ -72,7 +72,7 @@ impl Lookups {
 }
 
 impl Notes {
-    async fn look_up(
+    pub async fn look_up(
         self: Arc<Self>,
         cluster: Arc<Cluster>,
         lookups: Vec<Lookup>,

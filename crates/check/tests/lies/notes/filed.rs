@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng};
 
 use super::false_notes::DETOUR;
 use crate::reruns::take_detour;
+use crate::sharing::Waits;
 use crate::stage::{ROUTE, Stage, id};
 
 /// A notary's replies, with how many there were and their bytes.
@@ -145,6 +146,35 @@ fn a_page_that_is_withheld_or_altered_is_a_gap() {
         );
         assert!(answer.root_causes.iter().all(|it| whole.root_causes.contains(it)));
         assert_eq!((&answer.digest, answer.faults.len()), (&whole.digest, 0));
+    }
+}
+
+#[test]
+fn a_verdict_that_waits_for_notes_gives_the_same_answer_whatever_its_notary_sends() {
+    let (stage, question) = detoured(20, 12);
+    let pages = Notary::of(&stage).pages;
+    let withhold = |pages: &mut Vec<Packed>| pages.clear();
+    let alter = |pages: &mut Vec<Packed>| {
+        pages.iter_mut().for_each(|it| it.bytes = it.bytes.slice(..it.bytes.len() - 1));
+    };
+    let conducts: [fn(&mut Vec<Packed>); 3] = [|_| {}, withhold, alter];
+    for (is_correct, spoil) in [true, false, false].into_iter().zip(conducts) {
+        let notary = |request: &FleetRequest| {
+            let mut served = request.serve(&pages);
+            spoil(&mut served);
+            served
+        };
+        let seal = stage.start(question.clone()).seal().clone();
+        let mut walk = Walk::new(newcomer(&stage), seal, question.clone()).unwrap();
+        let waited = walk.conclude_with(Some(&Waits::on(&stage, &notary)));
+        assert_eq!(waited.is_some(), is_correct, "only a bad notary costs another try");
+        let call = |source, request: &_| stage.reply(source, request);
+        let waited = waited.unwrap_or_else(|| walk.run_with_notary(call, notary)).answer;
+        let offline = walk.proof().check(&newcomer(&stage)).unwrap().answer;
+        assert_eq!(waited.complete, is_correct);
+        for other in [ask(&stage, &newcomer(&stage), &question, notary), offline] {
+            assert_eq!(Answer { stats: waited.stats, ..other }, waited);
+        }
     }
 }
 
