@@ -22,7 +22,8 @@ use crate::{Family, Hop};
 /// [`CHECKER`], and costs only the blocks of those pages. Releases up to 0.5.0 sent their `CHECKER` here.
 /// tests/encoding.rs pins the bytes.
 pub const QUERIES: u32 = 6;
-/// A reply stops at the first page past this size. The asker comes back for the rest.
+/// A reply stops at the first page past this size, or up to three times that if the asker has much already.
+/// The asker comes back for the rest.
 pub const MAX_REPLY_BYTES: usize = 4 << 20;
 /// A request stops at the first level of causes past this many tasks.
 pub const MAX_REQUEST_TASKS: usize = 100_000;
