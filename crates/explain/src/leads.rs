@@ -163,7 +163,7 @@ impl<'w> Graph<'w> {
         // The earliest news is nearest to what began a hunt, and mostly ends the search.
         let goes_by_time = lawful.is_some() && self.ends_in_a_hunt();
         let (mut followed, mut seen) = (HashSet::default(), HashSet::default());
-        let (mut earlier_looks, mut news) = (0, HashMap::default());
+        let (mut earlier_looks, mut news, mut has_widened) = (0, HashMap::default(), false);
         loop {
             while let Some((node, position, under, transit_ms)) = starts.pop_front() {
                 if self.has_all_leads(known, lawful) {
@@ -196,8 +196,10 @@ impl<'w> Graph<'w> {
                 due.breaks.make_contiguous().sort_by_key(|it| it.time);
             }
             let next = due.breaks.pop_front().or_else(|| due.earlier.pop_front());
-            let Some(at) = next.or_else(|| due.wider.pop_front().filter(|_| self.lacks_a_lead()))
-            else {
+            // Once a try is lost for one wider look, the others go in the same wave.
+            let is_wider =
+                |_: &Break| has_widened && !self.wanted.is_empty() || self.lacks_a_lead();
+            let Some(at) = next.or_else(|| due.wider.pop_front().filter(is_wider)) else {
                 let owed = self.search_owed_news(&mut due.owed);
                 if owed.is_empty() {
                     return;
@@ -209,6 +211,7 @@ impl<'w> Graph<'w> {
                 }
                 continue;
             };
+            has_widened |= at.all_since.is_some();
             if seen.insert((at.node, at.key.clone(), at.record, at.time, at.dates, at.all_since)) {
                 earlier_looks += usize::from(is_earlier);
                 if seen.len() - earlier_looks > MAX_BREAKS {

@@ -360,6 +360,6 @@ fn routes(stage: &Stage) -> Routes {
     (0..ROUTERS).map(|node| route_at(stage, node)).collect()
 }
 
-fn route_at(stage: &Stage, node: usize) -> Option<Tuple> {
+pub fn route_at(stage: &Stage, node: usize) -> Option<Tuple> {
     Some(stage.nodes[node].engine.select(&stage.pattern(ROUTE)).pop()?.1)
 }

@@ -5,6 +5,7 @@
 
 mod honest;
 mod overruled;
+mod rivals;
 
 use std::collections::BTreeSet;
 use std::slice::from_ref;
@@ -124,6 +125,9 @@ impl<'w> WhyTrials<'w> {
         self.unmodelled = ends.into_iter().map(|it| (it, past.period.since)).collect();
         if !overruled.is_empty() {
             past.check(graph, &(self.node, self.change.keys.clone()), &overruled).ok();
+            round = None;
+        }
+        if !self.hear_rivals(graph, &mut past).is_empty() {
             round = None;
         }
         let confirm = |round: &mut Round| {

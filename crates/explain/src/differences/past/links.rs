@@ -161,7 +161,16 @@ impl<'w> Past<'w> {
         keys.zip(ends).is_some_and(|(keys, ends)| self.heard.insert(keys, ends).is_none())
     }
 
-    /// The same at each peer of that belief's sender.
+    /// The same for all of a node's beliefs.
+    pub fn hear_all(&mut self, graph: &mut Graph<'w>, node: NodeId) {
+        for keys in self.slice.messages().into_iter().map(|keys| (node, keys)) {
+            if let Ok(ends) = self.ends(graph, &keys) {
+                self.heard.insert(keys, ends);
+            }
+        }
+    }
+
+    /// The same for one belief at each peer of its sender.
     pub fn hear_everywhere(&mut self, graph: &mut Graph<'w>, key: &Tuple) {
         for peer in self.named_by(graph, key.peer()) {
             if !self.is_unknown(peer) {

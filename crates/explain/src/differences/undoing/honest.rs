@@ -81,48 +81,48 @@ impl<'w> Graph<'w> {
         HonestRun::new(self, trials, past)
     }
 
-    /// Whether one of some `idle` inputs may have altered a dead value, at a node that the value still rests on.
+    /// Whether one of some `idle` inputs may have altered a dead value, or have turned a node to it from another.
     pub fn may_alter_dead_value(
         &mut self,
         (burst, ends): (&'w Burst, &[usize]),
         idle: &[(NodeId, Vec<NodeId>)],
     ) -> bool {
         let dead = burst.transition.as_ref().and_then(|it| it.after.as_ref());
+        let Some(&last) = ends.first().filter(|_| dead.is_some() && !idle.is_empty()) else {
+            return false;
+        };
+        let wanted = self.wanted.len();
+        let Some((trials, mut past)) = self.on_notes(last, burst, ends) else { return false };
         let way = dead.map(|it| self.nodes_in(it)).unwrap_or_default();
         let shown = self.vertices.iter().take(self.trails.digested.unwrap_or(usize::MAX));
         let shown = HashSet::from_iter(shown.map(|it| it.id.node()));
-        let near = idle.iter().filter(|it| way.contains(&it.0) && shown.contains(&it.0));
-        let (near, asked) = (near.collect_vec(), self.question.subject.about().0);
+        let is_on_way = |node: &NodeId| way.contains(node) && shown.contains(node);
+        let rivals = trials.hear_rivals(self, &mut past);
+        let near = idle.iter().filter(|it| is_on_way(&it.0) || rivals.contains(&it.0));
+        let near = near.collect_vec();
         if near.is_empty() {
             return false;
         }
-        let wanted = self.wanted.len();
-        match self.run_with_dead_ends(burst, ends).filter(|it| it.last.as_ref() == dead) {
+        self.hear_dead_ends(&mut past);
+        match HonestRun::new(self, trials, past).filter(|it| it.last.as_ref() == dead) {
             Some(mut run) => {
                 let needed = run.needed();
                 run.doubt_hidden(self);
                 needed.is_none_or(|it| near.iter().any(|&input| !it.idle.contains(input)))
             }
             None if self.wanted.len() > wanted => false,
-            None => near.iter().any(|(node, peers)| {
-                let is_hop = |&peer| {
-                    way.array_windows().any(|it| *it == [*node, peer] || *it == [peer, *node])
-                };
-                Some(*node) == asked || peers.iter().any(is_hop)
-            }),
+            None => near.iter().any(|it| is_on_way(&it.0)),
         }
     }
 
-    /// The run in which the nodes that keep a dead value alive offer it as their peers have logged.
-    fn run_with_dead_ends(&mut self, burst: &'w Burst, ends: &[usize]) -> Option<HonestRun<'w>> {
-        let (trials, mut past) = self.on_notes(*ends.first()?, burst, ends)?;
+    /// Has the nodes that keep a dead value alive offer it as their peers have logged.
+    fn hear_dead_ends(&mut self, past: &mut Past<'w>) {
         for at in self.trails.dead_ends.clone() {
             let event = self.step_at(at).and_then(|it| it.record.entry.event());
             if let Some(send) = event.map(|it| &it.tuple).filter(|it| it.is_outgoing()) {
                 past.hear_everywhere(self, &send.mirrored(send.peer()));
             }
         }
-        HonestRun::new(self, trials, past)
     }
 
     fn on_notes(
