@@ -145,17 +145,21 @@ impl<'w> Graph<'w> {
         if self.wanted.len() > wanted {
             return false;
         }
-        self.search_logs(starts, due, known, lawful);
+        let mut untried = Vec::new();
+        self.search_logs(starts, due, known, lawful, &mut untried);
+        // These come last, since the search goes further while it has no lead.
+        untried.iter().for_each(|at| _ = self.add_leads_at_liar(at));
         false
     }
 
-    /// The leads before the `known` one lack their trails.
+    /// The leads before the `known` one lack their trails. Lists as `untried` the breaks that no `lawful` run covers.
     fn search_logs(
         &mut self,
         mut starts: VecDeque<Start>,
         mut due: Due,
         known: usize,
         lawful: &mut Option<Vec<HonestRun<'w>>>,
+        untried: &mut Vec<Break>,
     ) {
         // What a liar ignored in a hunt has a long trail, and is seldom needed after the others.
         let mut ignored =
@@ -219,9 +223,7 @@ impl<'w> Graph<'w> {
                 } else if earlier_looks > MAX_EARLIER_LOOKS {
                     return self.gap(at.node, Some(at.under), GapReason::Limit(TOO_LONG));
                 }
-                if !is_earlier && lawful.is_none() {
-                    self.add_leads_at_liar(&at);
-                }
+                untried.extend((!is_earlier && lawful.is_none()).then(|| at.clone()));
                 let further = if is_earlier { &mut Due::default() } else { &mut due };
                 let reached = self.reached(&at, further).into_iter();
                 news.extend(reached.clone().map(|(node, it)| ((node, it.position), it)));
