@@ -107,7 +107,10 @@ Smaller ones:
 - Large answers: on 2,400 nodes, a `why` through a hunt of 46 s took 72 s and had a gap at a correct node, "too large to follow". It was not kept. The replay of a fold's sender then scanned raw records, and may be why.
   The lead that `sim` 47000000816 lacked was mended by reading, since the seed now draws another story. No test pins the order of leads on the screen.
   `why` of a churned prefix beside resets takes [up to 45 round trips](decisions/leads-from-the-notes.md#what-is-left). Asked at a liar, one such answer had 46 leads.
-  Read and not staged: a `why` whose dead route passes a second liar can omit a link change that only turned it from another dead route.
+  Read and not staged: a `why` can still omit a change that [decides between dead routes](decisions/leads-from-the-notes.md#a-change-that-decides-between-dead-routes), if it is off the route's way and the trials do not end with that route, or if no offer at either end of the period passed its node.
+  A `why-not` on over 16 nodes seeks no further leads once it has a cure. It checks the path to each lead that it shows, but 0.5.0 read more trails, and could name a liar on those.
+  No test has a second liar on a trail that only the wider look at a liar's news finds.
+  `lab bench cost --nodes 200 --rate 10 --window-s 30 --seed 3` judges the `why`s of one cost rise wrong, for lack of that lead. The one that was read explains a later flap that a second liar forged, so the judge may be too strict. Untraced.
 - Tests: `overload::a_runaway_rule…` timed out once on half a core. `test_a_node_cut_off_keeps_logging_and_confirms_later` failed 2 of 908 runs, once probably by the loop that ran it. `deploy/absences.rs` and `clocks.rs` have fixed waits.
 - `why-not` of a value that stood only because a liar dropped a better offer names the filter that ended it, but first shows a cure of three edits where one would do. Only `lab bench cost --nodes 100 --rate 30 --seed 1` has shown it.
 - Judges: [the review](runs/review-of-changed-judges-0.5.0.md) lists those that are still weaker than in 0.3.0.

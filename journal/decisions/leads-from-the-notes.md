@@ -70,6 +70,32 @@ That narrowed P15. No test noticed, because the judges ask for the lead and not 
 On the last fleet, 7 of 100 answers name a liar again. Three fleets of 48 nodes with nine liars each were recorded by 0.5.0, and both builds were asked the same 600 questions.
 No answer lacked a liar, a cause or a lead that 0.5.0 had. That is weak evidence: with steps 1 to 3, none of them lacked a liar either, and three lacked a lead. `lead_trails.rs` stages the liars.
 
+A review found that the trials at a liar still ran before the search had ended. Their lead kept it from the wider look at that liar's news, so they now come last.
+
+| tried to win the trips back, on the last fleet | mean and most trips of those 27 |
+|---|---|
+| Nothing | 13.9, 45 |
+| Guess a liar's senders from its replay, and ask for their news in the same wave | 13.9, 45. Dropped. |
+| Ask for all wider looks in one wave, and run the trials at a liar last. They were not measured apart. | 13.1, 32 |
+
+The rest is depth: each liar on the way takes a wave for its senders' news, two or three for the trails, one for their peers and one or two for the dispute.
+
+## A change that decides between dead routes
+
+A `why` omitted a link's change that had turned a node from one dead route to another. The notes give neither route, so the change seemed to do nothing. Small fleets had that too.
+The trials now take from the logs the beliefs of each node that has a lasting change, if it lies on the path of an offer to a node in the answer.
+
+The stories of `dead_routes.rs` were played on 8 and on 17 nodes. About a twentieth of the batches of ten were left out, since one of their stories never settles.
+
+| option | stories with an omission, of about 580 and 540 fresh ones |
+|---|---|
+| Before | 7, 10 |
+| **Read the changed nodes on those paths** | 2, 0. In both, the change acts through what a liar would have said, so the judge now leaves such stories out. |
+| Read every changed node | The same |
+| Also search in full whenever the trials do not end with the dead route | The same, and 7.5 trips for 7.1 on 100 nodes with 12 liars |
+
+It took no further trip or log on that fleet, and 1% more bytes. A wrong guess was that only the shortcut for dead values was at fault: to search in full changed nothing.
+
 ## Three wrong answers
 
 | answer | cause | mended by |
