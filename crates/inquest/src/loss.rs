@@ -37,7 +37,7 @@ pub async fn run(args: Args, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> 
     let read = |cluster: &Cluster| Ok((find_node(cluster.roster(), &args.node)?, ()));
     let (node, ()) = resolve_at_node(&asker, &[&args.node], read).await?;
     let name = asker.cluster().roster().name(node);
-    args.retrieval.run(dir).await?;
+    args.retrieval.run(dir, Some(node)).await?;
     let awaited = match asker.cluster().roster().is_active(node) {
         true if args.whole_log => tell_node(&args, &asker, node, &name).await?,
         true => accept_keeping_the_past(&args, dir, &asker, (node, &name)).await?,

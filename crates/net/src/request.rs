@@ -133,8 +133,8 @@ pub enum Request {
     BriefSealing,
     /// Gives [`Response::Archive`].
     Archive,
-    /// Has the node take back from the archive what is beyond its copies of others' logs. Repeat it with the
-    /// same number until that is over. Gives [`Response::Retrieved`].
+    /// Has the node take back from the archive what is beyond its copies of others' logs, from writers only.
+    /// Repeat it with the same number until that is over. Gives [`Response::Retrieved`].
     Retrieve(u64),
 }
 

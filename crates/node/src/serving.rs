@@ -134,7 +134,7 @@ impl<'a> WorkerPool<'a> {
         };
         match (&request, self.patient) {
             (Request::Write { .. } | Request::Custom(_) | Request::AcceptLoss { .. }, _)
-            | (Request::AcceptLossTrusting { .. }, _)
+            | (Request::AcceptLossTrusting { .. } | Request::Retrieve(_), _)
                 if !call.operator.may_write =>
             {
                 return refuse(call, Refusal::ReadOnly);

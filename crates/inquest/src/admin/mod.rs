@@ -110,7 +110,7 @@ pub fn run(command: Command, dir: &Dir, json: bool) -> Result<()> {
         Command::Keygen { file, show } => keygen(file, show)?,
         Command::Roster(command) => block_on(roster(command, dir))?,
         Command::Recover(recover) => block_on(async {
-            recover.retrieval.run(dir).await?;
+            recover.retrieval.run(dir, None).await?;
             recover.run(dir, json).await
         })?,
     };

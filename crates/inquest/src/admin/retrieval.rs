@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use inquest_net::{CallError, Dir, Request, Response};
 use inquest_query::screen::printable;
-use inquest_roster::NodeId;
+use inquest_roster::{COPIES, NodeId};
 
 use super::survey::Survey;
 use super::{names, spread};
@@ -28,14 +28,28 @@ pub struct Retrieval {
 }
 
 impl Retrieval {
-    pub async fn run(self, dir: &Dir) -> Result<()> {
+    /// For the log of `only` that node, or else for all.
+    pub async fn run(self, dir: &Dir, only: Option<NodeId>) -> Result<()> {
         let survey = Survey::take(dir).await?;
         if survey.rosters.archive().is_none() {
             return Ok(());
         }
+        // A node that records has the end of its log.
+        let active = only.filter(|&it| survey.rosters.latest().is_active(it));
+        let status = survey.call_each(active.into_iter().map(|it| (it, Request::Status))).await;
+        if matches!(&status[..], [(.., Ok(Response::Status(it)))] if it.recording) {
+            return Ok(());
+        }
         // A restored node may have a roster from before the archive.
         spread::catch_up(&survey).await;
-        let (failures, roster) = (failures(&survey).await, survey.rosters.latest());
+        let roster = survey.rosters.latest();
+        let owners =
+            roster.members().map(|it| it.0).filter(|&owner| only.is_none_or(|it| it == owner));
+        let running_witnesses = |owner| {
+            let witnesses = survey.rosters.duties().witness_line(owner).take(COPIES);
+            witnesses.filter(|it| survey.running.contains_key(it)).collect()
+        };
+        let failures = failures(&survey, owners.map(running_witnesses).collect()).await;
         let Some((&first, why)) = failures.first_key_value() else { return Ok(()) };
         let nodes = names(roster, &Vec::from_iter(failures.keys().copied()));
         let text = format!(
@@ -53,34 +67,87 @@ impl Retrieval {
     }
 }
 
-/// Of the active nodes that run.
-async fn failures(survey: &Survey) -> BTreeMap<NodeId, String> {
-    let (roster, request) = (survey.rosters.latest(), Request::Retrieve(rand::random()));
-    let mut awaited =
-        BTreeSet::from_iter(roster.active().filter(|it| survey.running.contains_key(it)));
-    let (began, mut failures, mut has_told) = (Instant::now(), BTreeMap::new(), false);
-    while !awaited.is_empty() && began.elapsed() < PATIENCE {
+/// Each of the `logs` is given by its witnesses.
+async fn failures(survey: &Survey, logs: Vec<Vec<NodeId>>) -> BTreeMap<NodeId, String> {
+    let (request, mut tally) =
+        (Request::Retrieve(rand::random()), Tally { logs, replies: BTreeMap::new() });
+    let (began, mut has_told) = (Instant::now(), false);
+    while let awaited = tally.awaited()
+        && !awaited.is_empty()
+        && began.elapsed() < PATIENCE
+    {
+        if began.elapsed() > USUAL && !std::mem::replace(&mut has_told, true) {
+            let nodes = names(survey.rosters.latest(), &Vec::from_iter(awaited.iter().copied()));
+            exit::complain(&format!("waiting up to ten minutes for {nodes} to read the archive"));
+        }
         for (node, _, reply) in
             survey.call_each(awaited.iter().map(|&it| (it, request.clone()))).await
         {
-            match reply {
-                Ok(Response::Retrieved(None)) => continue,
-                Ok(Response::Retrieved(Some(outcome))) => {
-                    failures.extend(outcome.err().map(|why| (node, why)))
-                }
-                other => {
-                    _ = failures.insert(node, other.err().unwrap_or(CallError::Garbled).to_string())
-                }
-            }
-            awaited.remove(&node);
-        }
-        if !awaited.is_empty() && began.elapsed() > USUAL && !std::mem::replace(&mut has_told, true)
-        {
-            let nodes = names(roster, &Vec::from_iter(awaited.iter().copied()));
-            exit::complain(&format!("waiting up to ten minutes for {nodes} to read the archive"));
+            let outcome = match reply {
+                Ok(Response::Retrieved(outcome)) => outcome,
+                other => Some(Err(other.err().unwrap_or(CallError::Garbled).to_string())),
+            };
+            tally.replies.extend(outcome.map(|it| (node, it)));
         }
         tokio::time::sleep(POLL).await;
     }
-    failures.extend(awaited.into_iter().map(|node| (node, "it is still reading".into())));
-    failures
+    tally.failures()
+}
+
+/// A log is settled once two of its witnesses are done, or its only one is. So one liar can neither hold the
+/// command up, nor have it go on too soon.
+struct Tally {
+    logs: Vec<Vec<NodeId>>,
+    replies: BTreeMap<NodeId, Result<(), String>>,
+}
+
+impl Tally {
+    /// The witnesses of each log that is not settled, and may yet be.
+    fn awaited(&self) -> BTreeSet<NodeId> {
+        let may_succeed = |node: &NodeId| self.replies.get(node).is_none_or(Result::is_ok);
+        let open = self.unsettled().filter(|log| has_enough(log, may_succeed));
+        open.flatten().copied().filter(|it| !self.replies.contains_key(it)).collect()
+    }
+
+    fn failures(&self) -> BTreeMap<NodeId, String> {
+        let slow = self.awaited().into_iter().map(|node| (node, "it is still reading".into()));
+        let failure = |node: &NodeId| Some((*node, self.replies.get(node)?.clone().err()?));
+        self.unsettled().flatten().filter_map(failure).chain(slow).collect()
+    }
+
+    fn unsettled(&self) -> impl Iterator<Item = &Vec<NodeId>> {
+        self.logs.iter().filter(|log| !has_enough(log, |it| self.replies.get(it) == Some(&Ok(()))))
+    }
+}
+
+fn has_enough(witnesses: &[NodeId], counts: impl Fn(&NodeId) -> bool) -> bool {
+    witnesses.iter().filter(|it| counts(it)).count() >= witnesses.len().min(2)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_one_witness_decides() {
+        let (done, failed) = (Some(Ok(())), Some(Err(String::new())));
+        // The replies, how many are then awaited, and whether the command must stop.
+        for (replies, awaited, fails) in [
+            ([&done, &None, &None], 2, true),
+            ([&done, &failed, &None], 1, true),
+            ([&failed, &failed, &None], 0, true),
+            ([&done, &failed, &failed], 0, true),
+            ([&done, &done, &None], 0, false),
+            ([&done, &done, &failed], 0, false),
+        ] {
+            let log = Vec::from_iter((0..3).map(NodeId));
+            let given = log.iter().zip(replies).filter_map(|(&node, it)| Some((node, it.clone()?)));
+            let tally = Tally { replies: given.collect(), logs: vec![log] };
+            assert_eq!(
+                (tally.awaited().len(), !tally.failures().is_empty()),
+                (awaited, fails),
+                "{replies:?}"
+            );
+        }
+    }
 }

@@ -322,6 +322,8 @@ fn operators_may_do_only_what_the_roster_says() {
     site.run(&["roster", "allow", "ana", &public]);
     ask().unwrap();
     assert_eq!(write().unwrap_err(), CallError::Refused(Refusal::ReadOnly));
+    let retrieval = site.call_as(ana.clone(), "r-0", &Request::Retrieve(0));
+    assert_eq!(retrieval.unwrap_err(), CallError::Refused(Refusal::ReadOnly));
     site.run(&["roster", "allow", "ana", &public, "--write"]);
     write().unwrap();
     site.run(&["roster", "revoke", "ana"]);
