@@ -133,8 +133,10 @@ Smaller ones:
 
 ## The archive
 
-- It takes 16.1 bytes an event on 2,400 nodes, against a goal of 14. See [the two forms](decisions/an-archive-of-whole-blocks.md). It has not run on more than six nodes, in the simulator, or against Amazon's S3.
-- A gap from the archive does not say so, and `status` has no line for it. One such gap [outlasted its repair](runs/trying-the-backlog-and-the-archive.md#the-archive) by 33 s, and did not recur.
-- Notaries do not wait for a store that is down, so an undeclared restore then goes unnoticed.
-- A liar that uploads over 32,768 objects under one file can hide the true copy from a keeper on a new disk.
-- `recover`, `accept-loss` and the restoring of a late branch do not read the archive. The fleet's notes do not go there.
+- It takes 16.1 bytes an event on 2,400 nodes, against a goal of 14. See [the two forms](decisions/an-archive-of-whole-blocks.md). It has [run under faults](runs/the-archive-under-faults.md) on 12 nodes, but not in the simulator or against Amazon's S3.
+- Notaries do not wait for a store that is down. An undeclared restore then seals a second history until the store is back, and the archived files of the first are not taken back.
+- Two lying witnesses can say that they have read the archive, so that `recover` goes on before the third has. A fleet of one node has no witness to read it.
+- After `accept-loss` of a hole, a keeper that turns up more than `--hot` later gives nothing back.
+- A spare that is released just before its keepers archive a file keeps its copy until that expires.
+- The printed policy does not forbid an upload under an encryption key of the liar's own, which it could withdraw later. Read, and not tried.
+- The fleet's notes do not go there.

@@ -58,3 +58,18 @@ The design had notaries wait for the store. They do not, since a store that is d
 - A policy cannot be the same everywhere. SeaweedFS 4.18 judges a listing by the object's name, and lacks `s3:if-none-match`. The printed policy has not been run against Amazon's S3.
 - The benchmark's forty daily restarts took over 10 GB with full tables. With an archive it writes one file.
 - With its own HTTP client, `object_store` would have brought `reqwest` and Unicode tables. Over the `hyper` that was here, it adds about 20 small crates.
+
+## When the disks are gone
+
+At first only a sealed head on a disk led into the archive. So the loss of a log's last hours cost all 30 days of it.
+
+| option | verdict |
+|---|---|
+| The planner of `recover` reads the store | The operator would need a key for every log, and each of the planner's rules a second kind of copy. |
+| A node fetches its own last files at each start | Gigabytes before it records, whenever a disk is replaced. And a node trusts its own disk more than a signature. |
+| **At the command's request, the witnesses fetch the last archived file, back to a snapshot** | They then look like a later backup, which both commands already handle. On 12 nodes the commands took 17 to 32 s, with files of a few MB. |
+
+A witness takes only blocks that the owner has signed, and that extend its own copy. The commands refuse while the store fails, since an era cannot take those files in later.
+
+Notaries still do not wait for the store, against rule 6 of the design. An outage of the store would otherwise keep every cold fleet from recording, which is far more common than an undeclared restore.
+That restore is not silent for good: when the store is back, its seal conflicts with the one that the notaries resumed with, and they stop. A test has this, with a second history that is longer than the first.
