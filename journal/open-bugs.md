@@ -56,11 +56,21 @@ rule choose: pick(Server, Weight) :- offer(Server, Weight), not drained(Server).
 Smaller ones:
 
 - `why-not` can give a far-fetched cure. Under the run's rules, only `dns1` had `serves(dns, 10)`, and `lb2` had no inputs. `why-not lb2 dns` named three inputs that would make `lb1` a server, and had no other cure. `balancer(lb2)` at `dns1` and `backend(dns1)` at `lb2` would do.
-- A trail says "as told by its peers" of a runner-up even if all candidates are local inputs. With a sentence like "{service} goes to {server}", it prints "runner-up to dns1", which reads as if dns1 had won.
-- After a late disk restored a dropped input, `history` ended that node's gap at the recovery. `get` ended it, rightly, a minute later, at the restored write.
 - With only `LOST` nodes, `status` ends with "`inquest faults` says what was false", and nodes log "proven fault".
 - With FRR 8.4.4, a neighbor's `shutdown` 11 s after a `network` edit was a `GUESS`, with both edits as untested causes. With no other edit for 25 s, it was tested.
 - `lab lie` has no kind that ends a lie, so a rebuilt lab node lies again under its new key.
+
+## From incidents under users' rules
+
+[That run](runs/incidents-under-users-rules.md) left these:
+
+- **`effects` omits a late change behind a key that never changed,** and any late one of routes or jobs that cites nothing of the asked change. `incidents::known_issue_…` shows the first.
+  The cure is probably one more pass of `add_dependents_at`, at the window's end. It would read every heartbeat since the change, and was not tried.
+- **`why-late` has no wait for a tuple that comes back,** if the held step shares no value with its key: `up(shop)` needs `tls(db)`, whose new certificate waited 9 s for `trusted(ca2)`.
+- `why-late` counts all of a blocker's time, also that before the asked job was submitted: a backup in the only slot, or a lease that ran out.
+- `why-not` of a place in a queue, behind two others, names the asker's own ticket and neither of them. Its cure is a better ticket.
+- `why-not` of a service with an expired certificate offers to drop the dependency as its only cure. After a renewal it still says that the old one "ran out with no renewal".
+- On observed tables, `why-not` names a block and not a ground that is missing too. Where `not broken(Rev)` bars a pushed revision, it names `broken` and not the push.
 
 ## Read or seen once, and not attempted
 

@@ -39,7 +39,7 @@ pub(crate) struct Onward<'w> {
     well_founded: Vec<(usize, &'w Record)>,
     /// Those that cite a value which may only have been another without the root.
     doubtful: Vec<(usize, &'w Record)>,
-    /// Those that cite only a renewal of the vertex, and the choices that it may have unblocked.
+    /// Those that cite only a renewal of the vertex, or may have needed it without citing it.
     indirect: Vec<(usize, NodeId, &'w Record)>,
     /// And those that came long after a dependent which they cite. It may have ceased to depend by then.
     /// Late removals that may have come anyway are tried with them.
@@ -78,6 +78,11 @@ impl<'w> Graph<'w> {
             // What a liar has tainted does not go through these.
             let has_root = self.question.subject.about().1.is_some();
             for &effect in effects.indirect.iter().filter(|_| has_root) {
+                self.try_indirect(at, (node, effect));
+            }
+            // The trials of the quiet time have all that came sooner.
+            let quiet = self.undoable_root().map(|(_, root)| root.time.plus_ms(QUIET_MS));
+            for &(effect, _) in effects.uncited.iter().filter(|it| has_root && Some(it.1) > quiet) {
                 self.try_indirect(at, (node, effect));
             }
             for &removal in effects.forestalled.iter().filter(|_| has_root) {

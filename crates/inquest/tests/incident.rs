@@ -41,7 +41,7 @@ fn a_flip_and_its_return_are_found_by_every_question() {
 
     let back =
         cluster.run(&["why", "r-3", "route(10.4.9.9)", "--around", &while_far, "--last"]).ok();
-    says(&back, "won on cost, runner-up via r-2 at cost 10\n");
+    says(&back, "won on cost, runner-up: via r-2 at cost 10\n");
     says(&back, &format!("changes matched; this explains the last, {}\n", changes[1].id));
     let repeated = shlex::split(back.stdout.rsplit("ASKED   inquest ").next().unwrap()).unwrap();
     let repeated: Vec<_> = repeated.iter().map(String::as_str).collect();

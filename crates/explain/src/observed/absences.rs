@@ -99,8 +99,17 @@ impl<'w> Inquiry<'_, 'w> {
     /// Whether what an absence withholds rests on one of the keys that were `asked` about at a node. A
     /// key has one value at a time, so that could not give it another.
     fn is_echo(&self, at: usize, node: NodeId, asked: &[Pattern]) -> bool {
-        let (mut below, mut next) =
-            (Vec::from_iter(self.observation(at).is_none().then_some(at)), 0);
+        let is_own = |&at: &usize| {
+            let own = self.observation(at).filter(|it| it.node == node);
+            own.is_some_and(|own| asked.iter().any(|keys| keys.matches_key(own.it.tuple.key())))
+        };
+        // The change that took the asked tuple away is under the root too, and is no ground.
+        let is_ground = |it: &usize| {
+            self.observation(*it).is_some() && !(self.graph.root == Some(at) && is_own(it))
+        };
+        let grounds = self.graph.vertices[at].next.iter().copied().filter(is_ground);
+        let grounds = grounds.filter(|_| self.observation(at).is_none());
+        let (mut below, mut next) = (grounds.collect_vec(), 0);
         while let Some(&at) = below.get(next) {
             let new = self.graph.vertices[at].next.iter().copied();
             below.extend(
@@ -109,9 +118,7 @@ impl<'w> Inquiry<'_, 'w> {
             );
             next += 1;
         }
-        let mut own =
-            below.into_iter().filter_map(|at| self.observation(at)).filter(|it| it.node == node);
-        own.any(|own| asked.iter().any(|keys| keys.matches_key(own.it.tuple.key())))
+        below.iter().any(is_own)
     }
 
     /// The change that last gave a match in a span. Of the `prefixes` of an address, the longest counts.

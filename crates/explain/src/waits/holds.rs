@@ -1,7 +1,8 @@
 //! The time before a trail began, in which something was ready and was held up.
 //!
 //! What is held up is a choice, or a tuple that shares a value with the asked key, such as its prefix or
-//! job. A fallback is not, nor is a value that only comes back. A hold begins once all other conditions
+//! job. A fallback is not, unless the question names it, nor is a value that only comes back.
+//! A hold begins once all other conditions
 //! were ready, and ends with a removal or a new value. One that was lifted to no effect counts from its
 //! start.
 
@@ -55,7 +56,7 @@ impl<'w> Graph<'w> {
             if let Some(held) = is_own.then(|| self.refused(wait, &above[..index])).flatten() {
                 return Some((index, held));
             }
-            if let Some(held) = self.behind_laggard(wait, &above[..index]) {
+            if let Some(held) = self.behind_laggard(wait, &above[..index], is_own) {
                 return Some((index, held));
             }
             let held = match self.is_choice(vertex) {
@@ -135,8 +136,13 @@ impl<'w> Graph<'w> {
     }
 
     /// For a step to a worse value, which all other candidates had reached before. The steps `above` it say how far
-    /// it had to get.
-    fn behind_laggard(&mut self, wait: Wait<'w>, above: &[usize]) -> Option<Held<'w>> {
+    /// it had to get. Unless it `is_own`, the trail only made it ready.
+    fn behind_laggard(
+        &mut self,
+        wait: Wait<'w>,
+        above: &[usize],
+        is_own: bool,
+    ) -> Option<Held<'w>> {
         let step =
             self.step_at(wait.vertex).filter(|it| it.is_flip && !it.is_in_loop(self.cluster))?;
         let (new, program) =
@@ -148,11 +154,11 @@ impl<'w> Graph<'w> {
             let event = it.record.entry.event();
             event.is_some_and(|it| matches!(it.cause, Cause::Rule { .. }) && is_appearance(it))
         });
-        let is_any = self.question.subject.about().1.is_some_and(|it| it.keys_only() == *it)
-            && self.step_at(self.root?)?.is_flip;
+        let names_value = self.question.subject.about().1.is_some_and(|it| it.keys_only() != *it);
         let awaited = match result {
             Some(step) => Awaited::Result(step.record.position),
-            None if is_any => Awaited::AnyStep,
+            None if names_value && is_own && self.was_unblocked(wait.vertex) => Awaited::Turn,
+            None if !names_value && self.step_at(self.root?)?.is_flip => Awaited::AnyStep,
             None => Awaited::NewValue,
         };
         let found = self.trail_query(

@@ -2,6 +2,7 @@
 //! tuple can affect, and the index gives the records of those keys.
 
 mod spell;
+mod uncited;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,8 +21,7 @@ use itertools::Itertools;
 use self::spell::Spell;
 use super::changes::changed;
 use super::trail::{
-    FEW_VALUES, RACE_MS, SETTLED_MS, changes_sent, real_trigger, would_allow, would_survive,
-    would_survive_step,
+    FEW_VALUES, RACE_MS, SETTLED_MS, changes_sent, real_trigger, would_survive, would_survive_step,
 };
 
 /// How many positions a search forward looks at first: about a busy block.
@@ -41,6 +41,8 @@ pub struct Effects {
     pub forestalled: Vec<Position>,
     /// The changes that cite a renewal of it, and the choices that its key's old value forbade.
     pub indirect: Vec<Position>,
+    /// The later changes that would have ended otherwise beside that old value, and do not cite it.
+    pub uncited: Vec<(Position, Time)>,
     /// Whether its tuple stood from then to the end of the window.
     pub live: bool,
     /// Whether a later record gave that tuple other causes.
@@ -117,7 +119,7 @@ impl Effects {
                     .log
                     .resets(Some(event.tuple.peer()), start..end.max(start), 1)?
                     .is_empty());
-        let spell = match superseded
+        let mut spell = match superseded
             .filter(|_| (is_derived || message_in(&record).is_some()) && event.present)
         {
             Some(next) if is_change || position < view.floor => {
@@ -125,16 +127,20 @@ impl Effects {
             }
             _ => Spell::default(),
         };
-        let mut indirect = Vec::new();
+        let (mut indirect, mut uncited) = (Vec::new(), Vec::new());
         // Only a search goes on to these.
         if view.cluster.claims.is_none() {
             indirect = citing_renewals(view, event, &spell, end)?;
             if is_change {
-                indirect.extend(unblocked(view, &own, event, start..end)?);
+                let limits = &mut spell.limits;
+                let (choices, changes) = uncited::needing(view, &own, event, start..end, limits)?;
+                indirect.extend(choices);
+                uncited = changes;
             }
         }
         Ok(Self {
             indirect,
+            uncited,
             is_renewed: !spell.renewals.is_empty(),
             limits: spell.limits,
             may_repeat,
@@ -185,37 +191,6 @@ fn citing_renewals(
                 {
                     found.push(version.position);
                 }
-            }
-        }
-    }
-    Ok(found.into_iter().sorted().dedup().collect())
-}
-
-/// The choices that the rules would not have allowed beside what an event took away. They do not cite it.
-/// `span` begins just after the event, whose key is `own`.
-fn unblocked(
-    view: &View,
-    own: &Pattern,
-    event: &Event,
-    span: Range<Position>,
-) -> Read<Vec<Position>> {
-    let hindered = programs_in(view, span.start - 1..span.end)?.into_iter().flat_map(|program| {
-        program.affected(view.node(), event).into_iter().filter(move |keys| {
-            program.table(keys.table()).is_some_and(|it| it.kind == Kind::Choice)
-                && program.may_hinder(keys, &event.tuple)
-        })
-    });
-    let (hindered, mut found) = (hindered.unique().collect_vec(), Vec::new());
-    let old = hindered.first().map(|_| view.standing(event.tuple.key(), span.start - 1));
-    let Some(old) = old.transpose()?.flatten() else { return Ok(found) };
-    let next = super::changes::first_version(view, own, span.clone(), |version| {
-        let change = changed(view, &view.log.record(version.position)?)?;
-        Ok(change.filter(|it| it.is_real()).map(|it| it.position))
-    })?;
-    for keys in hindered {
-        for made in all_versions(view, &keys, span.start..next.unwrap_or(span.end))? {
-            if made.live && !would_allow(view, &view.log.record(made.position)?, &old)? {
-                found.push(made.position);
             }
         }
     }

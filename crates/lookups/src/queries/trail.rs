@@ -47,7 +47,7 @@ pub use self::hold::{Hold, HoldQuery};
 pub use self::laggard::Awaited;
 pub(super) use self::sends::{changes_sent, real_trigger};
 pub use self::upgrades::Upgrades;
-pub(super) use self::what_if::{would_allow, would_survive, would_survive_step};
+pub(super) use self::what_if::{would_allow, would_come, would_survive, would_survive_step};
 pub use self::work::Work;
 use super::changes::{SNAPSHOTS_FOR_WHY, first_version};
 use super::step::causes_of;

@@ -343,14 +343,17 @@ impl<'a> Screen<'a> {
             );
         }
         let gaps = answer.missing.iter().sorted_by_key(|gap| !gap.on_trigger_path);
-        let gaps = gaps.unique_by(|gap| &gap.node).map(|gap| {
+        // One line says that a node is out of reach, but each of its losses covers another time.
+        let lasting = gaps.clone().filter(|gap| !gap.retry && gap.under.is_none());
+        let gaps = gaps.unique_by(|gap| &gap.node).chain(lasting);
+        let gaps = gaps.unique_by(|gap| (&gap.node, &gap.reason)).map(|gap| {
             let under = gap.under.as_ref().map(|id| format!(" under {id}")).unwrap_or_default();
             let retry =
                 if gap.retry { "asking again may help" } else { "asking again will not help" };
             let place = place(gap.on_trigger_path);
             ("GAP", format!("{}{under}: {} ({place}; {retry})", gap.node, gap.reason))
         });
-        self.some_of(gaps.collect(), "nodes with gaps");
+        self.some_of(gaps.collect(), "gaps");
         if let Some(since) = answer.silent_since.values().min() {
             let (nodes, since) = (named(&answer.cut_off), self.clock(since, "%T"));
             let since = match answer.cut_off.len() {

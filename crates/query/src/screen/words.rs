@@ -88,7 +88,7 @@ pub(super) fn runner_up(vertex: &Vertex) -> Option<String> {
         (Some(winner), Some(other)) if winner != other => contrast(winner, other),
         _ => tuple,
     };
-    Some(format!("; by its own log, won on {decided_by}, runner-up {other}"))
+    Some(format!("; by its own log, won on {decided_by}, runner-up: {other}"))
 }
 
 /// How a why-not ended.

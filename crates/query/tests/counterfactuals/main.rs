@@ -11,6 +11,7 @@ mod draw;
 mod events;
 mod facts;
 mod fallbacks;
+mod incidents;
 mod mended;
 mod model;
 mod observed;

@@ -54,3 +54,39 @@ fn the_effects_of_a_write_that_nothing_held_up_need_no_later_time() {
     let effects = lab.ask(Subject::Effects { node: id(0), pattern });
     assert!(effects.is_clean(), "{effects:#?}");
 }
+
+/// The origin goes from version 1 to 2 and back. The copy has yet to follow the last write.
+fn rolled_back() -> Lab {
+    let mut lab = Lab::under(RULES);
+    lab.see(1, "origin(r-0)");
+    for version in [1, 2] {
+        (0..2).for_each(|node| lab.see(node, &format!("stored(b, {version})")));
+        lab.wait(7);
+    }
+    lab.see(0, "stored(b, 1)");
+    lab.wait(3);
+    lab
+}
+
+#[test]
+fn a_copy_that_lags_behind_a_rollback_is_not_blamed_on_the_write_that_was_undone() {
+    let mut lab = rolled_back();
+    let pattern = lab.stage.pattern("stored(b, 1)");
+    let answer = lab.ask(Subject::WhyNot { node: id(1), pattern });
+    assert_eq!(answer.outcome, Some(Outcome::SentNotReceived), "{answer:#?}");
+    assert_causes(&answer, &["r-1 stored"]);
+}
+
+#[test]
+fn one_write_sets_off_both_the_end_of_a_copy_and_the_next_copy() {
+    let mut lab = rolled_back();
+    lab.see(1, "-stored(b, 2)");
+    lab.wait(8);
+    lab.see(1, "stored(b, 1)");
+    let pattern = lab.stage.pattern("stored(b)");
+    let late = lab.ask(Subject::WhyLate { node: id(1), pattern: pattern.clone() });
+    assert_causes(&late, &["r-0 stored"]);
+    assert_eq!(late.waits.iter().flatten().map(|it| it.ms).sum::<u64>() / 1_000, 11);
+    let effects = lab.ask(Subject::Effects { node: id(0), pattern: Some(pattern) });
+    assert!(effects.is_clean() && effects.vertices.len() == 3, "{effects:#?}");
+}

@@ -134,7 +134,8 @@ impl<'w> Graph<'w> {
         Some(match (reach, tried) {
             _ if self.only_renews(next) => Reach::Renewal,
             _ if self.place_of(next).is_some_and(|it| self.trails.tests.failed.contains(&it)) => {
-                Reach::None
+                // That trial may have run before the choice was known to be an effect.
+                return (reach != Reach::Chosen).then_some(Reach::None);
             }
             (Reach::Renewal, _) if is_prompt && is_arrival => Reach::Renewal,
             (Reach::Renewal, _) => return (!needs_trials()).then_some(Reach::None),

@@ -237,6 +237,18 @@ impl<'w> Search<'_, '_, 'w> {
         })
     }
 
+    /// A program may drop the old value long before it takes the new one, as when it restarts a process. This is
+    /// the change that called for both.
+    pub(super) fn replacing<'a>(&mut self, new: &'a Way<'w>) -> Option<Candidate<'a, 'w>> {
+        let start = new.start().filter(|it| it.it.before.is_some())?;
+        let is_near = self.at.ms_since(start.it.seen()) <= new.rule.within_ms;
+        (is_near && self.change.it.before.is_none()).then_some(())?;
+        let gone = self.inquiry.previous(self.change)?.it.before.as_ref();
+        let old = self.ways(gone.filter(|&it| *it != self.change.it.tuple)?, Claim::RestsOn);
+        let has_ended = old.iter().filter_map(Way::end).any(|it| it.is(&start));
+        Candidate::of(has_ended.then_some(start), new, Role::Opens)
+    }
+
     /// For a new value of a ground, where the rule gives `tuple` with the one before too. None if
     /// that shows it to be harmless. `gave_old` says whether the one before gave the old tuple.
     fn passing(

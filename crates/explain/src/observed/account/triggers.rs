@@ -56,7 +56,9 @@ impl<'w> Search<'_, '_, 'w> {
         }
         all.extend(self.declared(&all).into_iter().filter(counts));
         if all.is_empty() {
-            all.extend(self.overtaken(new.0, old).filter(counts));
+            all.extend(
+                self.overtaken(new.0, old).or_else(|| self.replacing(new.1?)).filter(counts),
+            );
         }
         let &best = self.likeliest(&all, barred)?;
 

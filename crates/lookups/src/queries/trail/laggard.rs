@@ -22,10 +22,13 @@ pub enum Awaited {
     NewValue,
     /// Far enough for the rules to give the tuple of this record.
     Result(Position),
+    /// The new value, which the question names. So it has waited even if it always stood behind.
+    Turn,
 }
 
 /// For a step to a worse value: since when no candidate had kept the key from what was `awaited`, but for those
-/// that changed from `until` on. None unless another had moved out of the way. One that always stood behind is a mere backup.
+/// that changed from `until` on. None unless another had moved out of the way. One that always stood behind is a mere backup,
+/// unless its turn is awaited.
 pub(super) fn hold(
     view: &View,
     position: Position,
@@ -62,20 +65,23 @@ pub(super) fn hold(
         let ready = view.cause(at)?;
         let Some(tuple) = tuple_in(&ready) else { continue };
         let earlier = view.standing(tuple.key(), at)?;
-        let Some(other) = earlier.as_ref().and_then(held_in).filter(|it| it.0 < at) else {
+        let other = earlier.as_ref().and_then(held_in).filter(|it| it.0 < at);
+        let before = other.as_ref().map(|it| it.0);
+        if before.is_none() && awaited != Awaited::Turn {
             continue;
-        };
-        let before = other.0;
-        let swap = Swap { key: tuple.key().into(), actual: held_in(&ready), other: Some(other) };
+        }
+        let swap = Swap { key: tuple.key().into(), actual: held_in(&ready), other };
         records += 1;
         view.pages.spend(size)?;
         let is_cut = RECORDS.is_exceeded_by(records, view.cluster, &mut limits)
             || ROWS.is_exceeded_by(records * size, view.cluster, &mut limits);
         let winner = state.winner(swaps.values().chain([&swap]))?;
-        if !is_cut && !winner.map_or(Ok(false), |it| falls_short(it.tuple))? {
-            due.insert(before);
+        let had_not_come = awaited == Awaited::Turn
+            && winner.as_ref().is_none_or(|it| is_better(program, value, &it.tuple));
+        if !is_cut && !had_not_come && !winner.map_or(Ok(false), |it| falls_short(it.tuple))? {
+            due.extend(before);
             swaps.insert(swap.key.clone(), swap);
-        } else if is_cut || ready.time < until {
+        } else if is_cut || had_not_come || ready.time < until {
             let (since, was_replaced) = (ready.time, !candidates[0].support.contains(&at));
             let hold = Hold { ready, was_replaced, had_effect: false, since, bans: vec![], limits };
             return Ok((until.ms_since(since) >= RACE_MS).then_some(hold));

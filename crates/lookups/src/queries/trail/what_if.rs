@@ -243,6 +243,21 @@ pub(in crate::queries) fn would_allow(view: &View, choice: &Record, old: &Record
     WhatIf::new(view, program, made, choice.position).is_allowed([&swap])
 }
 
+/// Whether the rules would have made a change, had another key still had its `old` record.
+pub(in crate::queries) fn would_come(
+    view: &View,
+    change: &Record,
+    key: &[u8],
+    old: Option<&Record>,
+) -> Read<bool> {
+    let program = view.program_at(change.position)?;
+    let keys = change.entry.event().and_then(|it| program.pattern_of_key(it.tuple.key()));
+    let Some(keys) = keys else { return Ok(true) };
+    let swap = Swap { key: key.into(), actual: None, other: old.and_then(held_in) };
+    let winner = WhatIf::new(view, program, keys, change.position).winner([&swap])?;
+    Ok(winner.as_ref().map(|it| &it.tuple) == tuple_in(change))
+}
+
 pub(super) fn held(view: &View, key: &[u8], before: Position) -> Read<Held> {
     Ok(view.standing(key, before)?.as_ref().and_then(held_in))
 }
