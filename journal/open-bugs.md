@@ -33,6 +33,7 @@
 | `rr` 57050000784 | `why` of a choice calls a tick tested that matters only with a heartbeat of an earlier burst undone. That meets the definition, but the judge does not look so far back. |
 | `rr` 5750000538, 5750000090 | Both are marked, and the logs could settle them. `why-not` says `unknown`, since it does not guess the value of a choice that `N == M + 1` allows. `effects` lists a send that would have come anyway. |
 | `observed::sweep` 57611547 | A value comes back within 4 s, just after a block came and went. The end of that block is an untested bystander. |
+| `observed::sweep` 57700020 | `why --from` of a copy that a pause had frozen omits the quota that stopped a later value upstream. It marks another cause. Untraced. |
 | `why-not` about a route that a paused node has yet to take, staged on six nodes | The cause, the message that waits for that node, is true and tested. Its cure also reconnects the next hop, and that reset has no vertex. |
 
 ## From a trial of the manual
