@@ -44,7 +44,10 @@ impl Graph<'_> {
         };
         let &opening = sessions.iter().find(|it| it.0 == link.1)?;
         let is_sound = trails.iter().all(|it| self.first_doubt(it).is_none());
-        self.time_of_opening(opening, link.0, last).filter(|&it| is_sound && Some(it) >= since)?;
+        let (time, scope) = (self.time_of_opening(opening, link.0, last)?, self.question.scope);
+        // A reset that was mended before the window opened is no cause of it, and nor is its mending.
+        (is_sound && Some(time) >= since && (scope.is_instant() || time >= scope.from))
+            .then_some(())?;
         self.add_cause(causes, vec![(opening, &[])], last, true, true);
         self.note_leap(last, opening, true);
         self.trails.tests.allowed.push((self.place_of(reset)?, opening));
