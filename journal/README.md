@@ -54,6 +54,7 @@ These are the main ones. The other entries in `decisions/` refine them, or were 
 **Speed**
 
 - The asker [prefetches by key](decisions/depth.md) to save round trips, [asks witnesses early](decisions/hedging.md) when a node is slow, and [keeps large questions apart from small ones](decisions/large-beside-small.md). It runs [all questions on one pool of threads](decisions/asking-process.md), and [its CPU](decisions/the-askers-cpu.md) is spread thinly over the lookups.
+- [A whole table is read in the order of its log](decisions/long-reads-and-long-tries.md), and a long try at the verdict waits for what it lacks.
 - [A gateway needs no trust](decisions/gateway.md). A client near it runs the question itself, so [an answer is checked once](decisions/check-once.md).
 - A search [bisects for an acknowledgement](decisions/an-acknowledgement-that-never-came.md), so a stuck link costs little. [All else that a question reads](decisions/what-a-typical-question-reads.md) serves a check.
 - The checker [repeats little work](decisions/less-work-in-each-verdict.md), and [a trial applies only the changes near its path](decisions/trials-that-cost-what-they-touch.md).

@@ -115,6 +115,8 @@ Smaller ones:
   The goals of 500 ms for a cold command and for a dying machine were not measured at scale, and the delays before a second source is asked were not tuned there.
   Findings are shared only under one seal and, but for confirmations, one window. A nearby command no longer uses the gateway's cache.
   No test has a relay replay a true, older seal. The case `guard_gateway_accuses_with_replaced_key` fails while it sets up, since [its own reader](decisions/the-askers-cpu.md#two-tests-that-were-owed) lacks the seals of format 5.
+- [Beside 0.5.0](runs/large-questions.md), more answers had neither the cause nor a lead in `lab bench wide --shape storm` (seed 6100202) and `incident --silence-quarter` (6100208). One run each, and untraced.
+  `changes` that runs out of its 10 s gives the first refusal as its reason. That can be "no sound copy", from a node that is no keeper, while the keepers are still counting.
 - Large answers: on 2,400 nodes, a `why` through a hunt of 46 s took 72 s and had a gap at a correct node, "too large to follow". It was not kept. The replay of a fold's sender then scanned raw records, and may be why.
   The lead that `sim` 47000000816 lacked was mended by reading, since the seed now draws another story. No test pins the order of leads on the screen.
   `why` of a churned prefix beside resets takes [up to 45 round trips](decisions/leads-from-the-notes.md#what-is-left). Asked at a liar, one such answer had 46 leads.
