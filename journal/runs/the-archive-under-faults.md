@@ -32,3 +32,27 @@ The first four were found by reading or were known, and were not run on the old 
 The gap that once outlasted its repair by 33 s did not recur in four tries, and its build is gone. A store that had hung was tried again only after up to 30 s, which is now 1 s.
 
 A spare that is released just before its keepers archive a file gets nobody to vouch for that file, and keeps its copy until it expires. That costs disk, and no data.
+
+## Figures
+
+`lab bench old --archive file://… --nodes 6 --rate 20000 --seed 6106`, with 30 ms added to each request. One run of a release build of `4ef9e61f`, from before these fixes, on eight shared cores with a load of 60 to 90 on the host.
+
+| what | figure |
+|---|---|
+| 1,000 archived questions | p50 94 ms, p99 626 ms, none wrong or partial |
+| The same with a hub down; the last minute | 96 and 508 ms; 125 and 413 ms |
+| A wiped node until its copies are whole | 4.5 s, with only minutes of the full load to fetch |
+| Catalogs, one for each file | 0.4 MB each. Four of them are 0.2% of a full file of 1 GB (extrapolated). |
+
+A run on 20 nodes was given up while it wrote its past.
+
+Sixteen loaded blocks of that run's archive were packed again. The last column takes the same gain off 12.7 bytes an event, and leaves the further 3.4 of 2,400 nodes as they are, since those are mostly signatures.
+
+| form | size | CPU for a MB | bytes an event on 2,400 nodes (extrapolated) |
+|---|---|---|---|
+| As now | 100% | | 16.1 |
+| Each page at zstd level 19 | 91% | 0.9 s | 15.0 |
+| Each block as one frame, at level 9 | 87% | 0.07 s | 14.4 |
+| The same at level 19 | 82% | 1.0 s | 13.8 |
+
+None was built. Only the last reaches the goal of 14, for 13 µs an event, which is twice the goal for all of recording. Level 9 is cheap, but each read would unpack a whole block and pack its pages anew.
