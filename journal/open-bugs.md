@@ -34,6 +34,7 @@
 | `rr` 5750000538, 5750000090 | Both are marked, and the logs could settle them. `why-not` says `unknown`, since it does not guess the value of a choice that `N == M + 1` allows. `effects` lists a send that would have come anyway. |
 | `observed::sweep` 57611547 | A value comes back within 4 s, just after a block came and went. The end of that block is an untested bystander. |
 | `observed::sweep` 57700020 | `why --from` of a copy that a pause had frozen omits the quota that stopped a later value upstream. It marks another cause. Untraced. |
+| `rr` and `observed::sweep`: [24 seeds of the last large sweep](runs/a-second-hundred-thousand-questions.md) | **Wrong answers that are not marked:** bystanders, and omitted causes and waits. Most are untraced. |
 | `why-not` about a route that a paused node has yet to take, staged on six nodes | The cause, the message that waits for that node, is true and tested. Its cure also reconnects the next hop, and that reset has no vertex. |
 
 ## From a trial of the manual
@@ -133,7 +134,7 @@ Smaller ones:
 | sweep | run since 0.5.0, on changing builds |
 |---|---|
 | 20,000 simulator seeds | 240, at `45ee0cb4`, of which none broke |
-| 100,000 random questions with no unmarked wrong cause | [101,726 on one build](runs/a-hundred-thousand-questions.md), with one. It is marked since. Those that are left are above. |
+| 100,000 random questions with no unmarked wrong cause | [Missed](runs/a-second-hundred-thousand-questions.md): 5 wrong causes in 100,205 on derived tables, and 7 in 69,700 on observed ones. |
 | 50 history runs in a row, and 10 on 24 nodes | Only those of CI |
 
 ## Filed blocks
