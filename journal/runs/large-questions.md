@@ -20,7 +20,7 @@ The host took much of the CPU away in the runs marked †, and more from 0.5.0. 
 **Worse than 0.5.0, and not traced.** The share of answers with neither the cause nor a lead was 8% against 1.3% in `quarter`, and 1% against none in `everyday`. In `storm` it was all three against none:
 the judge let them pass as ended at a liar or diverted by one. Each storm is another, and each release has its own benchmark, so these may be chance.
 
-`old` with its default flags did not end within 240 s in either build.
+`old` with its default flags did not end within 240 s in either build, nor within 110 s on 6 nodes. So day 29 was not timed. The script's rows `beside`, `table` and `dead` were not run either.
 
 ## Tables and links
 
@@ -42,5 +42,6 @@ On the busy machine the mended `get` took 12 and 17 s for the routes, and 13 and
 |---|---|
 | `wide --nodes 100 --rate 200 --seed 6100101`, load 100 to 270 | `4ef9e61f` answered all three, in a median of 22 s. 0.5.0 took 75 s, and two of its answers were partial. |
 | `effects` of a dead node with no tuple; `4ef9e61f`, 16 nodes at 2,000 events a second, seed 6100301 | Partial after 66 s, with 164,000 vertices and 57 s of CPU. Each message that had stood is a start. |
-| `why` of the hottest prefix there, over 10 s | 0.6 s, 2.5 MB |
+| `incident --beside-wide 3 --nodes 32 --rate 200 --qps 3 --seconds 15 --window-s 20 --seed 6100209`, `c6290764` | 45 small questions had a p50 of 40 ms and a p99 of 240 ms. The wide ones took 3.5 s. None was wrong. |
+| `why` of the hottest prefix of those 16 nodes, over 10 s | 0.6 s, 2.5 MB |
 | `why` of a prefix that flapped for 34 minutes; `c6290764`, `lab up --nodes 5 --rate 2500 --prefixes 3 --seed 6100501` | Partial after 22 s, "too large to follow". The node's three routes had changed 730,000 times, and a question reads 100,000 changes of one tuple. So the goal of an hour in 5 s is out of reach. |
