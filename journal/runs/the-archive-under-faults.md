@@ -28,6 +28,7 @@ The first four were found by reading or were known, and were not run on the old 
 | A liar whose upload was the only true one could hide it from a keeper on a new disk. That took a few hundred junk objects in its own folder, since 16 were tried. | Each keeper adds the catalog that it has checked in its own name, and a crowded folder is listed node by node. |
 | A liar could pad its upload, with every hash right, so that it took hours to check and was too large for a question. | Such a copy does not pass. |
 | A liar's empty object made S3 answer 416, and every keeper reported a failing store. Found by run 6102. | It counts as a wrong copy. |
+| With the first fix, `accept-loss` still gave a whole log up once, in the test against SeaweedFS. It began while the nodes were starting, so probably no witness ran yet to be asked. | The commands refuse while none of a log's witnesses runs. |
 
 The gap that once outlasted its repair by 33 s did not recur in four tries, and its build is gone. A store that had hung was tried again only after up to 30 s, which is now 1 s.
 

@@ -45,11 +45,14 @@ impl Retrieval {
         let roster = survey.rosters.latest();
         let owners =
             roster.members().map(|it| it.0).filter(|&owner| only.is_none_or(|it| it == owner));
-        let running_witnesses = |owner| {
+        // If none runs, they all count as failed. They may be just starting, and would then show empty disks.
+        let asked = |owner| {
             let witnesses = survey.rosters.duties().witness_line(owner).take(COPIES);
-            witnesses.filter(|it| survey.running.contains_key(it)).collect()
+            let (running, silent): (Vec<_>, _) =
+                witnesses.partition(|it| survey.running.contains_key(it));
+            if running.is_empty() { silent } else { running }
         };
-        let failures = failures(&survey, owners.map(running_witnesses).collect()).await;
+        let failures = failures(&survey, owners.map(asked).collect()).await;
         let Some((&first, why)) = failures.first_key_value() else { return Ok(()) };
         let nodes = names(roster, &Vec::from_iter(failures.keys().copied()));
         let text = format!(
@@ -69,8 +72,9 @@ impl Retrieval {
 
 /// Each of the `logs` is given by its witnesses.
 async fn failures(survey: &Survey, logs: Vec<Vec<NodeId>>) -> BTreeMap<NodeId, String> {
-    let (request, mut tally) =
-        (Request::Retrieve(rand::random()), Tally { logs, replies: BTreeMap::new() });
+    let silent = logs.iter().flatten().filter(|it| !survey.running.contains_key(it));
+    let replies = silent.map(|&node| (node, Err("it does not run".into()))).collect();
+    let (request, mut tally) = (Request::Retrieve(rand::random()), Tally { logs, replies });
     let (began, mut has_told) = (Instant::now(), false);
     while let awaited = tally.awaited()
         && !awaited.is_empty()

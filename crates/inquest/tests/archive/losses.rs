@@ -41,12 +41,13 @@ fn accept_loss_keeps_the_archived_part_of_a_log_that_no_disk_has() {
     {
         std::fs::remove_dir_all(copy).unwrap();
     }
+    let accept = ["accept-loss", "r-0", "--why", "a fire"];
+    assert!(cluster.run(&accept).exits(1).stderr.contains("it does not run"));
     std::fs::rename(&folder, &away).unwrap();
     cluster.run(&[&["lab", "start"], &NODES[1..]].concat());
     cluster.run(&["lab", "start", "r-0"]);
     fleet.await_status("its whole log");
 
-    let accept = ["accept-loss", "r-0", "--why", "a fire"];
     assert!(cluster.run(&accept).exits(1).stderr.contains("--without-archive"));
     std::fs::rename(&away, &folder).unwrap();
     assert!(cluster.run(&accept).ok().stdout.contains("the end of its log"));
