@@ -88,7 +88,10 @@ impl Notary {
     }
 
     pub(super) fn enter(&mut self, number: u32) {
-        if self.height.round.proposal.is_some() {
+        // A proposal that was refused at once says nothing about the machines.
+        let Height { round, intervals, .. } = &self.height;
+        let has_lasted = self.now.steady.ms_since(round.began) >= intervals.decide_ms(0);
+        if round.proposal.is_some() && has_lasted {
             self.patience.leader_ran_out_of_time();
         }
         let Height { committee, intervals, .. } = &self.height;
