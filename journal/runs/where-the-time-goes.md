@@ -136,3 +136,7 @@ Not run at this size: `--hot`, `--silence-quarter`, `--beside-wide`, `wide`, `de
 
 `lab bench incident` on 1,000 nodes at 30 events a second and 3 questions a second, seed 5803101, had a p50 of 118 ms and a p99 of 505 ms at `fa323597`, with none of 60 wrong.
 So one machine hid the tail that 2,400 busy nodes showed with nearly the same build. Writing 2,400 nodes under the virtual clock was given up after 22 minutes and 55 GB.
+
+## The last build: `e1c72171`, 220 machines
+
+**The question:** the search for a stuck link's acknowledgement now bisects, and the trails to leads are checked again. What is the wait at the full size with both? Neither the large replies nor the long trails show on one machine.
