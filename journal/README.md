@@ -34,6 +34,7 @@ These are the main ones. The other entries in `decisions/` refine them, or were 
 
 - A committee [agrees by Tendermint](decisions/seal-votes.md) on [one table of all heads](decisions/seal-protocol.md), and on [the time](decisions/cluster-time.md).
 - The notaries keep [one log of the fleet's notes](decisions/one-log-of-the-fleets-notes.md), so a question [reads only its own topics](decisions/reading-the-fleets-notes.md).
+- When [every leader is slow](decisions/slow-leaders.md), timeouts grow and the traffic to the leader thins out.
 - The seal records [which nodes are cut off](decisions/cut-offs.md), so a dead node is a gap only where an answer needs it.
 - Askers [read losses from the roster and the seal](decisions/askers-read-losses-from-the-seal.md), where nobody can leave one out.
 - [A roster change moves few copies and seats](decisions/a-roster-change-moves-little.md).

@@ -35,11 +35,12 @@ Step 6 made one of six paces worse (4 ms, 4 MB/s: 11 s behind, where it was 4), 
 
 ## What it costs
 
-After three leaders in a row have proposed and failed, a round may take up to 8 s longer, until punctual seals have worn that off. A liar that leads then can use it, until it is replaced for being late.
+After three leaders in a row have proposed and run out of time, a round may take up to 8 s longer, until punctual seals have worn that off. A liar that leads then can use it, until it is replaced for being late.
 Liars cannot bring that about, unless the first leader and two that are drawn from the whole fleet all lie.
 
 ## Wrong guesses
 
+- **"Any round that had a proposal was slow."** A review found that proposals which are refused at once counted too, and one liar twice. A round now counts only if it has lasted. With that, step 6's last cell is 26 s.
 - **"Longer timeouts are the cure."** Alone, they changed nothing: a leader that receives more than it can read is late by any timeout.
 - **"The tunnels' first packets are late."** They can be, but the busy machines were those that sent or received the most.
 
