@@ -1,8 +1,35 @@
 # Checks of the promises
 
-Every run between releases 0.2.0 and 0.3.0, in order, on one machine with each node its own process and 5% liars. The runs had four to twelve cores,
+The last run comes first. The rest are those between releases 0.2.0 and 0.3.0, in order, on one machine with each node its own process and 5% liars. The runs had four to twelve cores,
 which were often saturated and shared with other work. "Load" is the load average of the whole machine, which has 32 cores. A run is *starved* where `status` alone took seconds. The commit is that of the binary,
 a debug build unless marked "rel".
+
+## Before 0.6.0
+
+The independent check, with all nine acts and seed 14456899, on a release build of `e1c72171`. It ran once, four acts at a time on 32 cores. From its fourth minute CI ran beside it, at a load of 290 to 630.
+It had 32 faults, 107,510 confirmed writes and 10,311 answers, beside those of the stories. There was no time to ask 147 questions of `crashes` again.
+
+**No confirmed write was lost, no correct node was accused, and no false cause was found.** Three promises broke, and the other 27 that it checks held.
+
+| promise | how often | cause |
+|---|---|---|
+| **P25** | 4 of 1,234 partial answers, all about one route in `stories-small` | **The product, since `1f91e83b`.** While a paused peer was not yet cut off, a `why-not` verified an earlier reset of its link. The complete answer says only that the peer was cut off, and lacks those two vertices. The outcome and the root cause are the same. |
+| P19, P26 | 250 and 251 answers, all in `old-notaries` | The changed promise about restores. The act marks no folder and gives no `--backup`, so `recover` put all 20 logs in doubt from their start. Every gap after healing is permanent: that doubt, the notes that it covers, or sends that a restored node had lost. |
+
+No answer exited 0 beside a fault, so the change to P14 was not met. One partial `why` took 88 s, which the check allows; it is [untraced](../open-bugs.md).
+The horizon was over 10 s behind only where the check excuses it, as without a quorum.
+
+| what it does not see | promises |
+|---|---|
+| Size and speed: 2,400 nodes, 30 days, CPU, memory and overload | P18, P38 to P42, P76, P77 |
+| Expiry, compaction and the archive | P8, P71, P72, and all of `docs/archive.md` |
+| Marked restores, `accept-loss`, late disks, former keys, and true loss of power | P45 to P51, and part of P1 |
+| Upgrades, mixed fleets and older saved answers | P37, P75 |
+| Users' rules, jobs, deadlines, cures and `tested`; false notes; a further liar on the way to a lead | P54 to P58, P70, and part of P10, P11 and P15 |
+| Observed tables, the tap and the Python client | P60 to P69 |
+| Wrong clocks, a dishonest gateway, and how soon a leader is replaced | Part of P13, P20 and P23 |
+| Copies, racks, and routes through a restart | P30, P31, P43, P52, P53, P73, P74 |
+| Access, monitoring, typing mistakes and the manual | P34 to P36, P44, P59, P78 to P81 |
 
 ## An independent check
 
