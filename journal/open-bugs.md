@@ -13,6 +13,8 @@
 | `lab up --nodes 2400 --rate 20000 --liars 5`, 5802402, at `fa323597` on 160 machines | `COPIES` listed up to 1,568 logs, and 535 after five minutes. Untraced. The correct nodes that were cut off in that run were [hubs that fell behind](decisions/a-hub-that-falls-behind.md). |
 | The same at `--rate 100`, 5802401, at `3dc6810a` on 36 machines | The fleet recorded over 1,200 events a node a second with every core busy, and went on so for four minutes after `lab rate 0`. Links kept resetting, and the horizon was up to 60 s behind. [Traced in part](decisions/a-hub-that-falls-behind.md#wrong-guesses), and not run again. |
 | `lab up --nodes 2400 --rate 1000 --liars 5`, 6004001, on 500 machines of one core; 6004003 at `--rate 200 --tick-ms 500` | [Sealing collapses at the first rate](runs/a-thousand-machines.md), which was not run again with the last two changes. At the second the horizon passes 10 s now and then. Neither benchmark finished planting there, which is untraced beyond the long ticks. |
+| `lab up --nodes 2400 --rate 20000 --liars 5`, 5804501, at `e1c72171`; `incident --qps 50`, 2840706073 | One `why-not` of 1,000 had a gap, "it depends on too many changes to try them all". It asked for a route's old value after a withdrawal, at a node whose link had become cheaper. Its cure was right. Untraced, and the client was overloaded. |
+| The same, with `--silence-quarter` | The horizon fell 24 s behind, although three quarters of the machines ran. Liars among the notaries that were left probably denied the quorum, as with [three sites](runs/faults-on-real-machines.md). Untraced. |
 | sequences 57103193, 57103010, 57104291, 57104894 | A second `recover` doubts a sound node's downtime. Two writes need `--trust-tail` although a witness has kept its disk. `COPIES` lists a retired log that is whole. [None is a silent loss.](runs/data-safety-on-format-5.md#5000-fresh-sequences) |
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
 | `sim` 47000001161, and the `effects` of 5600411 | A liar's send was verified, and later faulty with no new fault. The cause is [mended](decisions/cut-offs.md) and has a staged test. Format 5 changes the first run, and the second was never reproduced. |
@@ -43,22 +45,6 @@
 ## From a trial of the manual
 
 [That trial](runs/a-trial-of-the-manual.md) saw these on a build of 0.6.0 from before `fc73c0a0`. None has a test.
-
-**`why-late` has wrong waits, with exit 0 and no mark.** Run `lab up --nodes 4 --program` with these rules, and leave 6 s or more between steps. The standard rules' `deny` gives the right wait.
-
-```
-input offer(server: text -> weight: int).
-input drained(server: text).
-derived pick(-> server: text, weight: int) prefer min weight.
-rule choose: pick(Server, Weight) :- offer(Server, Weight), not drained(Server).
-```
-
-| steps at one node | `why-late … --from -5m` | true wait |
-|---|---|---|
-| Put `drained(a)` and `offer(b, 20)`. Put `offer(a, 10)`. Drop `drained(a)`. | `pick(a, _)` was held up for 13.1 s, from before `offer(a, 10)` existed. | 7 s |
-| Put `offer(a, 10)`, `offer(b, 20)` and `offer(c, 30)`. Put `drained(b)`. Put `offer(a, 90)`. Drop `drained(b)`. | `pick(b, _)` took "no time: nothing waited". | 7 s |
-
-Smaller ones:
 
 - `why-not` can give a far-fetched cure. Under the run's rules, only `dns1` had `serves(dns, 10)`, and `lb2` had no inputs. `why-not lb2 dns` named three inputs that would make `lb1` a server, and had no other cure. `balancer(lb2)` at `dns1` and `backend(dns1)` at `lb2` would do.
 - With only `LOST` nodes, `status` ends with "`inquest faults` says what was false", and nodes log "proven fault".

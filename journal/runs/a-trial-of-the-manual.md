@@ -8,7 +8,7 @@ Each step was done once or twice, on nearly idle nodes. After each runbook on a 
 | The tutorial, pasted as a script | Yes, but `faults` ran before the lie was proven, and listed nothing. | |
 | Seven nodes with their own keys, `node.toml`, four racks and own rules. A gateway with a token. | Yes | |
 | An application, and a feed on two nodes | Yes. The other five nodes made `changes`, `find` and `effects` partial, which only the section on Dask said. | |
-| An incident: a server's weight rises while its backup is drained | Yes. `why`, `why-not` and `effects` were true. **`why-late` had [wrong waits](../open-bugs.md#from-a-trial-of-the-manual).** | |
+| An incident: a server's weight rises while its backup is drained | Yes. `why`, `why-not` and `effects` were true. **`why-late` had wrong waits** for a better value that a filter held up. `960efddc` mends that. | |
 | Four saved answers, checked offline | Yes. An edited one was refused. | |
 | An empty disk; one node from a backup; a new key | Yes. The order of the steps for the key was a guess. | All there |
 | Five of seven nodes from marked backups, and `recover`; twice | Yes | Two logs had no newer copy, lacked their last writes, and were under `LOST`. |

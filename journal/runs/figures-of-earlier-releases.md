@@ -260,3 +260,23 @@ The builds took turns on 64 nodes at 2,000 events a second. The second and third
 | Vertices in its median answer | 1,110, 1,136, 1,139 | 68, 85, 60 | |
 | `wide`, the slower of two, s | 4.0, 3.7, 5.0 | 0.76, 0.93, 0.91 | 0.5 |
 | `absent`, the slower of two, s | | 0.05, 0.15, 0.13 | 1 |
+
+## Incidents on 2,400 nodes at `39abf891`
+
+That build did not check the trails to leads.
+
+| questions a second | 10 | 20 | 50 | 10, while a machine dies | 2, each a new command with no gateway | goal |
+|---|---|---|---|---|---|---|
+| questions | 300 | 300 | 400 | 200 | 30 | |
+| p50, ms | 171 | 194 | 2,277 | 164 | 521 | 50 |
+| p99, ms | 1,244 | 1,602 | 4,312 | 974 | 1,350 | 250; 500 for the last two |
+| CPU of the client, ms | 163 | 155 | 154 | 186 | 758 | 60 with the gateway |
+| CPU of the gateway, ms | 28 | 23 | 16 | 29 | | |
+| CPU of all nodes, ms | 313 | 287 | 199 | 321 | 1,067 | 20 |
+| round trips: median, most | 5, 19 | 5, 27 | 5, 17 | 5, 22 | 9, 20 | 12 at the median |
+| cause verified; a lead; neither, % | 99.7; 0.3; 0 | 99.0; 0.7; 0.3 | 97.0; 3.0; 0 | 99.5; 0.5; 0 | 96.7; 3.3; 0 | at most 2 neither |
+| partial; partial and not about a death, % | 13; 1.3 | 13; 1.3 | 18; 6.5 | 18; 5.5 | 10; 3.3 | 5 for the second |
+| with a `LIMIT` line; wrong | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 1%; 0 |
+
+The run at 50 a second lasted only 8 s, and the client did not keep up. At 35 a second, the p50 was 342 ms and the p99 3.0 s.
+Of 30 saved answers, the median had 3.6 MB and the largest 21 MB, where the goals are 1.5 and 10.

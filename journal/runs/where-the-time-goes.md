@@ -94,7 +94,7 @@ Half of the replies came within 19 ms, 90% within 45 and 99% within 124. A quest
 
 **The question:** what is the wait when no machine is starved, and what rate holds? Twice, 160 machines left some nodes without the CPU to be sealed. So this run has 220, and a new seed.
 
-Seed 5803501. It took 309 core-hours. Both the build and the machines differ from the run before, so their gains cannot be told apart. [Figures](../../docs/figures.md#incidents-on-2400-nodes) has every rate.
+Seed 5803501. It took 309 core-hours. Both the build and the machines differ from the run before, so their gains cannot be told apart. [Every rate](figures-of-earlier-releases.md#incidents-on-2400-nodes-at-39abf891) is listed.
 No answer of 1,700 was judged wrong. The table is for 300 questions at 10 a second, asked as soon as their windows were sealed.
 
 | ms | typical | 90% | slowest 1% |
@@ -121,7 +121,7 @@ Half of the replies came within 23 ms, 90% within 57 and 99% within 167. That is
 **Why the last were last: probably one log that had far more to send.** Half of their wait is for the last tenth of a wave. In the run with debug logs, the eight slowest replies were all from the log of one liar, which tells random lies.
 Each had 1.0 to 1.7 MB and took 350 to 460 ms, from the liar or from a correct witness. It was [the search for an acknowledgement](../decisions/an-acknowledgement-that-never-came.md). Round trips no longer set the tail.
 
-## What stands in the way
+## What stood in the way at `39abf891`
 
 | of | what | the measurement |
 |---|---|---|
@@ -140,3 +140,38 @@ So one machine hid the tail that 2,400 busy nodes showed with nearly the same bu
 ## The last build: `e1c72171`, 220 machines
 
 **The question:** the search for a stuck link's acknowledgement now bisects, and the trails to leads are checked again. What is the wait at the full size with both? Neither the large replies nor the long trails show on one machine.
+
+Seed 5804501. It took 395 core-hours. The seed and the machines differ from the run before, so the two compare only roughly. [Figures](../../docs/figures.md#incidents-on-2400-nodes) has every rate.
+The table is for the first 300 questions, at 10 a second.
+
+| ms | typical | 90% | slowest 1% |
+|---|---|---|---|
+| **wait** | **198** | **567** | **1,731** |
+| limit | 31 | 48 | 48 |
+| times the limit | 6.4 | 12 | 36 |
+| computing: the verdict | 25 | 64 | 325 |
+| computing: checking pages | 41 | 212 | 289 |
+| waiting for one of the asker's threads | 4 | 13 | 42 |
+| waiting for the first nine tenths of a wave's logs | 104 | 159 | 887 |
+| waiting for its last tenth | 22 | 114 | 187 |
+| waiting for the seal, notes and evidence | 0 | 4 | 0 |
+| logs, MB, round trips | 94, 0.8, 5 | 246, 4.6, 7 | 238, 8.2, 49 |
+
+| % of the cores | product and tunnel | kernel | waiting for a disk | taken by the host | idle | sent, MB/s |
+|---|---|---|---|---|---|---|
+| client | 17 | 8 | 0 | 1 | 75 | 1 |
+| client, at 50 a second for 20 s | 37 | 8 | 0 | 26 | 29 | 3 |
+| median machine of the fleet | 35 | 12 | 2 | 3 | 49 | 12 |
+
+The gateway's samples were not fetched.
+
+**The p99 at 10 a second has not moved, but its cause has.** The last tenth of a wave fell from 677 ms to 187, as the [bisection](../decisions/an-acknowledgement-that-never-came.md) predicts.
+Round trips rose from 12 to 49, and the slowest was a withdrawal's `why`, as the [trails to leads](../decisions/leads-from-the-notes.md) predict. Neither was switched off here, so that is inferred.
+
+| what stands in the way of | what | the measurement |
+|---|---|---|
+| The tail | The search for leads goes hop by hop behind a liar. In later runs, with few trips, the verdict took most of the slowest waits. That was not profiled. | 887 of 1,731 ms are waves; 1,442 of 1,946 are the verdict while a machine dies |
+| The median | Five waves of about 25 ms each, and a [flat profile](../decisions/the-askers-cpu.md) in the asker | 126 ms of waiting and 66 of computing, against a goal of 50 in all |
+| 50 a second | The client's CPU: 122 to 183 ms a question is 6 to 9 of its 8 cores. In the longer run the host also took a quarter of them, and 29% were idle, which is not explained. | 35 a second holds with a p99 of 970 ms. At 50 the backlog grows without end. |
+
+Not run at this size: `--hot`, `--beside-wide`, `deep`, the sizes of saved `incident` answers, and questions about day 29.
