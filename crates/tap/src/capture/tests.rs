@@ -15,7 +15,7 @@ use crate::bgp::{OPEN, encode};
 fn times_of_best(steps: impl FnOnce(&mut Listener) -> io::Result<()>) -> Vec<Option<Time>> {
     let server = TcpListener::bind("127.0.0.1:0").unwrap();
     let port = server.local_addr().unwrap().port();
-    let text = format!("socket = ''\nspool = ''\nrouter = '127.0.0.1'\nport = {port}");
+    let text = format!("socket = 'a'\nspool = 'b'\nrouter = '127.0.0.1'\nport = {port}");
     let config = Config::parse(&text, Path::new("")).unwrap();
     let (wire, packets) = Socket::pair(Domain::UNIX, Type::DGRAM, None).unwrap();
     let mut monitor = Monitor::connect(&config).unwrap();
