@@ -43,3 +43,9 @@ The changes to `why-late`, `effects` and observed tables were only skimmed. Thei
 | Two queries left `encoding.txt`; the words of the runner-up; the fixtures in `sharing.rs`, `cache/pages.rs` and the seal's fleet | Yes |
 | Earlier: `e3741680` | Stricter: it sees the archive's metric at 0 and at 1. |
 | Earlier: `adf68f4b`, `4ef9e61f` | Stricter: the same bound must now hold. Why it began to hold is untraced, and the journal says so. |
+
+## Two tests that the full run then broke
+
+- The config of the tap's capture tests had empty paths, which are now refused. It has two unused names instead.
+- `a_start_is_an_effect_of_the_room_that_it_needed` asked that no vertex is about `admitted(a)` in a pool with room to spare. `effects` now rightly lists the room that the start leaves, which would have been one less.
+  That renews `admitted(a)`, and renewals are vertices. The test now pins every vertex of that answer which is no renewal.

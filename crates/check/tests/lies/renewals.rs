@@ -204,11 +204,14 @@ fn a_start_is_an_effect_of_the_room_that_it_needed() {
             "run(p, a)",
         ]);
         let answer = effects(&stage, 0, "taken(p, 1)");
-        assert_eq!(
-            ["admitted(a)", "running(a)"]
-                .map(|it| answer.vertices.iter().any(|vertex| vertex.tuple == it)),
-            [is_effect; 2]
-        );
+        let changes = answer.vertices.iter().filter(|it| !it.is_renewal());
+        let changes = changes.map(|it| &*it.tuple).collect_vec();
+        assert_eq!(["admitted(a)", "running(a)"].map(|it| changes.contains(&it)), [is_effect; 2]);
+        if !is_effect {
+            // The room that the start leaves would have been one less. That only renews what reads it.
+            assert_eq!(changes, ["taken(p, 1, 1)", "free(p, 3)", "free(p, 2)"]);
+            assert!(answer.vertices.iter().all(|it| it.tuple != "running(a)"));
+        }
     }
 }
 
