@@ -8,7 +8,7 @@
 
 | seeds | what breaks |
 |---|---|
-| [The independent check](runs/promise-checks.md#before-060), 14456899, act `stories-small`, at `e1c72171` | **A regression of P25, since `1f91e83b`.** `follow_senders` in `absences/messages.rs` leaves out the reset of a sender that the answer does without. A partial answer from before the cut-off has verified that reset. To show it always may bring gaps back, and was not tried. |
+| [The independent check](runs/promise-checks.md#before-060), 14456899, act `stories-small`, at `e1c72171` | **A regression of P25, since `1f91e83b`.** `follow_senders` in `absences/messages.rs` leaves out the reset of a sender that the answer does without. A partial answer from before the cut-off has verified that reset. To show it always brings gaps back at the dead node, and fails two tests in `cut_offs`. Its check would have to do without that node's unsealed end. |
 | The same, act `crashes` | A `why` took 88 s and 27 trips, and stayed partial for one log. Its owner was on an old disk, and its three witnesses were paused for only the first 6 s of that time. The machine was busy. Untraced. |
 | `lab up --nodes 2400 --rate 20000 --liars 5`, 5802402, at `fa323597` on 160 machines | `COPIES` listed up to 1,568 logs, and 535 after five minutes. Untraced. The correct nodes that were cut off in that run were [hubs that fell behind](decisions/a-hub-that-falls-behind.md). |
 | The same at `--rate 100`, 5802401, at `3dc6810a` on 36 machines | The fleet recorded over 1,200 events a node a second with every core busy, and went on so for four minutes after `lab rate 0`. Links kept resetting, and the horizon was up to 60 s behind. [Traced in part](decisions/a-hub-that-falls-behind.md#wrong-guesses), and not run again. |

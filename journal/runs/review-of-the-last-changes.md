@@ -49,3 +49,5 @@ The changes to `why-late`, `effects` and observed tables were only skimmed. Thei
 - The config of the tap's capture tests had empty paths, which are now refused. It has two unused names instead.
 - `a_start_is_an_effect_of_the_room_that_it_needed` asked that no vertex is about `admitted(a)` in a pool with room to spare. `effects` now rightly lists the room that the start leaves, which would have been one less.
   That renews `admitted(a)`, and renewals are vertices. The test now pins every vertex of that answer which is no renewal.
+
+A second reader found both changes sound. The second test newly accepts only renewals of `admitted(a)`, and is otherwise stricter.
