@@ -15,6 +15,8 @@
 | `lab up --nodes 2400 --rate 1000 --liars 5`, 6004001, on 500 machines of one core; 6004003 at `--rate 200 --tick-ms 500` | [Sealing collapses at the first rate](runs/a-thousand-machines.md), which was not run again with the last two changes. At the second the horizon passes 10 s now and then. Neither benchmark finished planting there, which is untraced beyond the long ticks. |
 | `lab up --nodes 2400 --rate 20000 --liars 5`, 5804501, at `e1c72171`; `incident --qps 50`, 2840706073 | One `why-not` of 1,000 had a gap, "it depends on too many changes to try them all". It asked for a route's old value after a withdrawal, at a node whose link had become cheaper. Its cure was right. Untraced, and the client was overloaded. |
 | The same, with `--silence-quarter` | The horizon fell 24 s behind, although three quarters of the machines ran. Liars among the notaries that were left probably denied the quorum, as with [three sites](runs/faults-on-real-machines.md). Untraced. |
+| The outside case `stress_gone_of_one_task_is_quadratic`, at `e1c72171` | `why-not --gone` of one task of a large job took 31 s on an idle machine, where the case allows 30. An earlier build of 0.6.0 took 20 s, on another machine. Untraced. |
+| The outside case `guard_check_passes_relabelled_answer`, at `e1c72171` | It fails while it sets up, so it checks nothing. It uses the same reader of proofs as `guard_gateway_accuses_with_replaced_key`, which lacks the seals of format 5. |
 | sequences 57103193, 57103010, 57104291, 57104894 | A second `recover` doubts a sound node's downtime. Two writes need `--trust-tail` although a witness has kept its disk. `COPIES` lists a retired log that is whole. [None is a silent loss.](runs/data-safety-on-format-5.md#5000-fresh-sequences) |
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
 | `sim` 47000001161, and the `effects` of 5600411 | A liar's send was verified, and later faulty with no new fault. The cause is [mended](decisions/cut-offs.md) and has a staged test. Format 5 changes the first run, and the second was never reproduced. |
