@@ -24,6 +24,7 @@ mod faults;
 mod gauges;
 mod gossip;
 mod handler;
+mod identity;
 mod inboxes;
 mod loss;
 mod metrics;

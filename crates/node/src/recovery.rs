@@ -11,7 +11,7 @@ use inquest_seal::recovery::Link;
 use inquest_seal::{Ledger, Mark, Sealing};
 use inquest_store::Folder;
 
-use crate::{Config, RequestHandler, roster};
+use crate::{Config, RequestHandler, identity};
 
 /// How many links one request is served.
 const MAX_LINKS: usize = 1 << 14;
@@ -19,12 +19,12 @@ const MAX_LINKS: usize = 1 << 14;
 /// Notes in a stopped node's data folder that it has been put back from a backup.
 pub fn mark_restored(config: &Config) -> anyhow::Result<()> {
     ensure!(
-        config.data.join(roster::IDENTITY).exists(),
+        config.data.join(identity::FILE).exists(),
         "{} has no node's data; put the backup there first. A node that starts empty needs no mark",
         config.data.display()
     );
     let folder = Folder::open(&config.data)?;
-    roster::claim_restored(&folder, read_rosters(&config.roster)?.cluster(), &config.name)?;
+    identity::mark(&folder, read_rosters(&config.roster)?.cluster(), &config.name)?;
     Ok(inquest_proto::mark_restored(&folder)?)
 }
 

@@ -10,23 +10,15 @@ use anyhow::{Context, bail};
 use inquest_check::Cluster;
 use inquest_net::Mesh;
 use inquest_proto::Input;
-use inquest_roster::{
-    Amendment, Format, Hash, NodeId, PublicKey, Rosters, SecretKey, decode, encode,
-};
+use inquest_roster::{Amendment, Format, NodeId, PublicKey, Rosters, SecretKey, decode, encode};
 use inquest_store::Folder;
 use parking_lot::Mutex;
 
-use crate::Config;
 use crate::board::Board;
 use crate::inboxes::{GossipJob, Inboxes};
 use crate::stop::Stopper;
+use crate::{Config, identity};
 
-pub(crate) const IDENTITY: &str = "identity";
-/// Follows the node's name in that file. Release 0.4.0 would misread the folder, and refuses it for this
-/// name, which it prints.
-const LAYOUT: &str = " in a format that needs inquest 0.5.0 or later";
-/// The same in a restored folder, whose mark release 0.5.0 would ignore.
-const MARKED_LAYOUT: &str = " in a format that needs inquest 0.6.0 or later";
 const SAVED: &str = "roster";
 const SEALED: &str = "sealed-version";
 
@@ -91,7 +83,7 @@ pub(crate) fn load(
             hex::encode(key.0),
         );
     }
-    claim(folder, rosters.cluster(), &config.name)?;
+    identity::claim(folder, rosters.cluster(), &config.name)?;
     let sealed = folder.load(SEALED).ok().flatten().and_then(|bytes| decode(&bytes).ok());
     let (known, sealed_version) = (Arc::new(Cluster::new(rosters)?), sealed.unwrap_or(0));
     Ok((known.clone(), me, Progress { known, saved_version, sealed_version, is_failing: false }))
@@ -195,42 +187,4 @@ impl Adopter {
         }
         Ok(())
     }
-}
-
-/// Marks the folder as this node's, unless it is marked as another's or by a later release.
-fn claim(folder: &Folder, cluster: Hash, name: &str) -> anyhow::Result<()> {
-    if is_claimed(folder, cluster, name)? {
-        return Ok(());
-    }
-    match folder.save(IDENTITY, &encode(&(cluster, format!("{name}{LAYOUT}")))) {
-        // On a full disk an earlier release's folder still serves its logs, and the next start tries again.
-        Err(error) if folder.load(IDENTITY)?.is_some() => tracing::warn!("{error}"),
-        saved => saved?,
-    }
-    Ok(())
-}
-
-/// The same for a folder that is about to be marked as restored.
-pub(crate) fn claim_restored(folder: &Folder, cluster: Hash, name: &str) -> anyhow::Result<()> {
-    is_claimed(folder, cluster, name)?;
-    Ok(folder.save(IDENTITY, &encode(&(cluster, format!("{name}{MARKED_LAYOUT}"))))?)
-}
-
-/// Whether the folder is this node's, in the present layout. Fails if it is another's, or a later release's.
-fn is_claimed(folder: &Folder, cluster: Hash, name: &str) -> anyhow::Result<bool> {
-    let Some(bytes) = folder.load(IDENTITY)? else { return Ok(false) };
-    let owner = match decode::<(Hash, &str)>(&bytes)? {
-        (other, _) if other != cluster => "a node of another cluster",
-        (_, other) if matches!(other.strip_prefix(name), Some(LAYOUT | MARKED_LAYOUT)) => {
-            return Ok(true);
-        }
-        (_, other) if other == name => return Ok(false),
-        (_, other) => match other.split_once(' ') {
-            Some((owner, _)) if owner == name => {
-                bail!("{} holds the data of {other}; install that", folder.path().display())
-            }
-            marked => marked.map_or(other, |(owner, _)| owner),
-        },
-    };
-    bail!("{} holds the data of {owner}; give {name} a folder of its own", folder.path().display())
 }

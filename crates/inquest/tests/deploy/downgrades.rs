@@ -1,5 +1,7 @@
 //! No release starts on a data folder that a later one has written.
 
+use std::path::PathBuf;
+
 use inquest_roster::{Hash, decode, encode};
 use inquest_store::Folder;
 
@@ -14,18 +16,33 @@ fn marked(owner: &str) -> Site {
     site
 }
 
-/// Releases up to 0.4.0 take a folder only if it is marked with the bare name.
+/// Each earlier release refuses every mark but its own and those before it.
+const EARLIER_MARKS: [&str; 3] = [
+    "r-0",
+    "r-0 in a format that needs inquest 0.5.0 or later",
+    "r-0 in a format that needs inquest 0.6.0 or later",
+];
+
+fn assert_needs_this_release(folder: PathBuf) {
+    let mark = Folder::open(folder).unwrap().load("identity").unwrap().unwrap();
+    let (_, mark) = decode::<(Hash, &str)>(&mark).unwrap();
+    let release = env!("CARGO_PKG_VERSION").rsplit_once('.').unwrap().0;
+    assert_eq!(mark, format!("r-0 in a format that needs inquest {release}.0 or later"));
+    assert!(!EARLIER_MARKS.contains(&mark));
+}
+
 #[test]
 fn a_folder_of_an_earlier_release_opens_and_is_then_closed_to_that_release() {
-    let mut site = marked("r-0");
-    site.start("r-0");
-    site.await_ready("r-0");
-    site.kill("r-0");
-    site.copy("nodes/r-0", "nodes/after");
-    let mark = Folder::open(site.path("nodes/after")).unwrap().load("identity").unwrap().unwrap();
-    assert!(decode::<(Hash, &str)>(&mark).unwrap().1.contains("needs inquest 0.5.0"));
-    site.start("r-0");
-    site.await_ready("r-0");
+    for mark in EARLIER_MARKS {
+        let mut site = marked(mark);
+        site.start("r-0");
+        site.await_ready("r-0");
+        site.kill("r-0");
+        site.copy("nodes/r-0", "nodes/after");
+        assert_needs_this_release(site.path("nodes/after"));
+        site.start("r-0");
+        site.await_ready("r-0");
+    }
 }
 
 #[test]
@@ -40,6 +57,5 @@ fn a_folder_of_a_later_release_is_refused() {
 fn a_folder_that_is_marked_as_restored_is_closed_to_earlier_releases() {
     let site = marked("r-0 in a format that needs inquest 0.5.0 or later");
     site.run(&["restore", "r-0"]);
-    let mark = Folder::open(site.path("nodes/r-0")).unwrap().load("identity").unwrap().unwrap();
-    assert!(decode::<(Hash, &str)>(&mark).unwrap().1.contains("needs inquest 0.6.0"));
+    assert_needs_this_release(site.path("nodes/r-0"));
 }
