@@ -37,6 +37,12 @@ def _with_digest(name: str, whole: str) -> str:
     return f"{name.encode()[: MAX_NAME_BYTES - 13].decode(errors='ignore')}~{digest}"
 
 
+class _SchedulerFeed(Feed):
+    """A scheduler that is too busy to renew still tells its plugin of every change."""
+
+    _stall_ms = float("inf")
+
+
 class Recorder(SchedulerPlugin):
     """Runs in the scheduler, and never holds it up. `socket` is that of the node beside it."""
 
@@ -52,7 +58,7 @@ class Recorder(SchedulerPlugin):
             earlier._feed.close(0)
         _recorders[self._socket] = self
         self._scheduler = scheduler
-        self._feed = Feed(self._socket, "dask", renews=False, optional=["awaits"])
+        self._feed = _SchedulerFeed(self._socket, "dask", renews=False, optional=["awaits"])
         self._loop = asyncio.get_running_loop()
         self._workers: dict[str, str | None] = {}
         """The nanny of each."""

@@ -20,7 +20,7 @@ from .spelling import differences
 
 RENEW_EVERY = 0.25
 STALL_MS = 2_000
-"""A process that has not run for this long may have missed something."""
+"""An application that has not looked for this long may have missed something."""
 CHANGES_PER_LINE = 1_024
 PATIENCE = 30.0
 
@@ -58,13 +58,15 @@ class Feed:
     says why, and the time until the application has called `replace` for its tables is a gap. So
     is the time until it has replaced each table in which an earlier feed left tuples.
 
-    It vouches for the tables while this process runs. An application that polls its source shows
-    that by calling `renew`, or `replace` with the same rows, again and again. If such a call is
-    overdue, the time until the next is a gap. With `renews` false, it vouches only up to the last
-    call of `observe`, `replace` or `renew`. A feed that begins with `replace` does not vouch for a
-    table before it has given it.
+    An application that polls its source calls `renew` when it is up to date, or `replace` again and
+    again. The feed then vouches only up to the last call, and over 2 s between two calls are a gap.
+    With `renews` false that is so from the start. Otherwise the application is itself the source,
+    and the feed vouches while this process runs. A feed that begins with `replace` does not vouch
+    for a table before it has given it.
     Batches of an `optional` table are left out while the rules lack it.
     """
+
+    _stall_ms: float = STALL_MS
 
     def __init__(
         self,
@@ -99,10 +101,9 @@ class Feed:
         self._given: set[str] = set()
         self._replaced: set[str] = set()
         """By the application, since the last loss."""
-        self._polls = Polls(STALL_MS)
+        self._polls = Polls()
         self._begun_tables: set[str] | None = None
         """Those that have gone to the node, in lower case. None if the feed began with a change."""
-        self._was_overdue = False
         self._has_begun = self._has_connected = self._is_closed = self._is_listening = False
         self.error: str | None = None
         """Why a batch was last lost or refused."""
@@ -137,11 +138,10 @@ class Feed:
         self._add(whole=(table, [list(row) for row in rows]))
 
     def renew(self) -> None:
-        """Says that every change up to now has been reported."""
+        """Says that every change up to now has been reported. Ends the feed's own renewals."""
         with self._changed:
+            self._renews = False
             self._renew()
-            if self._renews:
-                self._polls.renewed(self._clock.now())
 
     def _renew(self) -> None:
         with self._changed:
@@ -177,15 +177,15 @@ class Feed:
                 self._unsent.clear()
                 self._unconfirmed.clear()
             before, self._seen = self._seen, self._clock.now()
-            has_stalled = self._renews and self._has_begun and self._seen - before > STALL_MS
-            has_stalled |= self._polls.is_overdue(self._seen)
+            looked = min(before, self._polls.oldest() or before)
+            has_stalled = self._has_begun and self._seen - looked > self._stall_ms
             self._last += 1
             batch = _Batch(self._last, self._seen, has_stalled, **content)
             self._given |= batch.tables()
             if batch.whole:
-                self._polls.replaced(*batch.whole, batch.seen)
+                self._polls.replaced(batch.whole[0], batch.seen)
             elif batch.edits:
-                self._polls.observed(batch.seen)
+                self._polls.observed()
             self._replaced.update(batch.whole[:1] if batch.whole else ())
             self._unsent.append(batch)
             self._has_begun = True
@@ -209,7 +209,7 @@ class Feed:
         self._lease.end(last.sequence, last.seen, tables)
         later = (it for it in (*self._unconfirmed, *self._unsent) if it.sequence > last.sequence)
         self._replaced = {it.whole[0] for it in later if it.whole}
-        self._polls.start_again()
+        self._polls.lost()
         self.error = reason
 
     def _refuse(self, sequence: int | None, reason: str) -> None:
@@ -235,11 +235,7 @@ class Feed:
 
     def _renew_if_alive(self) -> None:
         with self._changed:
-            is_overdue = self._polls.is_overdue(self._clock.now())
-            if is_overdue and not self._was_overdue:
-                log.warning("feed %s has a gap until its source is polled again", self._name)
-            self._was_overdue = is_overdue
-            if self._renews and not is_overdue:
+            if self._renews and self._polls.oldest() is None:
                 self._renew()
 
     def _run(self) -> None:

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import json
 import os
 import select
@@ -370,25 +371,41 @@ class Feeds(OneNode):
             self.assertEqual(tables, [None, None, ['worker(w, "all along")']])
 
     def test_a_feed_whose_polls_have_stopped_vouches_for_nothing_until_the_next(self) -> None:
-        polls: list[Callable[[Feed], None]] = [Feed.renew, lambda it: it.replace("worker", [])]
-        for poll in polls:
-            with Feed(self.socket, "dask") as feed, self.assertLogs("inquest_client.feed") as logs:
+        names = (f"name-{it}" for it in itertools.count())
+        polls: list[tuple[bool, Callable[[Feed], None]]] = [
+            (False, Feed.renew),
+            (True, Feed.renew),
+            (True, lambda it: it.replace("worker", [])),
+            (True, lambda it: it.replace("worker", [["w", next(names)]])),
+        ]
+        for renews, poll in polls:
+            with Feed(self.socket, "dask", renews=renews) as feed:
                 feed.replace("worker", [])
-                for _ in range(ROUTINE + 1):
-                    time.sleep(STALL_MS / 1_000 / (ROUTINE - 0.5))
+                for _ in range(ROUTINE):
                     poll(feed)
-                self.wait_until(lambda: logs.records)
-                stale = now()
+                stopped = int(now())
+                self.wait_until(lambda at=stopped: int(now()) > at + STALL_MS)
                 poll(feed)
-                self.assertEqual([self.whole("worker", at) for at in (stale, now())], [None, []])
+                back = now()
+                poll(feed)
+                self.assertIsNone(self.whole("worker", str(stopped + STALL_MS // 4)))
+                self.assertIsNotNone(self.whole("worker", back))
 
-    def test_calls_that_bring_news_or_come_in_a_burst_are_no_polls(self) -> None:
-        polls = Polls(STALL_MS)
+    def test_a_table_that_is_replaced_only_to_catch_up_is_not_polled(self) -> None:
+        after_losses, beside_changes = Polls(), Polls()
+        beside_changes.observed()
         for call in range(1, 20):
-            polls.replaced("changing", [[call]], call * 1_000)
-            polls.replaced("repeated", [], call)
-            polls.renewed(call)
-        self.assertFalse(polls.is_overdue(10**9))
+            after_losses.replaced("worker", call)
+            after_losses.lost()
+            beside_changes.replaced("worker", call)
+        self.assertEqual([after_losses.oldest(), beside_changes.oldest()], [None, None])
+
+    def test_one_poll_does_not_stand_for_that_of_another_table(self) -> None:
+        polls = Polls()
+        for call in range(1, 20):
+            polls.replaced("worker", call)
+            polls.replaced("task", min(call, 5))
+        self.assertEqual(polls.oldest(), 5)
 
     def test_a_late_event_leaves_an_earlier_answer_true(self) -> None:
         def give(name: str, seen: str) -> None:
