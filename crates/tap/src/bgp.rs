@@ -33,6 +33,7 @@ const EXTENDED_NEXT_HOP: u8 = 5;
 const GRACEFUL_RESTART: u8 = 64;
 const LONG_ASN: u8 = 65;
 const ADD_PATH: u8 = 69;
+const ENHANCED_REFRESH: u8 = 70;
 const LONG_LIVED: u8 = 71;
 
 const ORIGIN: u8 = 1;
@@ -68,9 +69,13 @@ pub enum Message {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Open {
     pub asn: u32,
+    /// With 0, it sends no KEEPALIVEs.
+    pub hold_s: u16,
     pub has_long_asns: bool,
     /// Whether it ends its first table with an End-of-RIB marker.
     pub marks_end: bool,
+    /// Whether it puts markers around a table that it is asked for (RFC 7313).
+    pub marks_refresh: bool,
     /// Whether its IPv4 routes may have IPv6 next hops (RFC 8950).
     pub mixes_families: bool,
     /// Whether it knows long-lived graceful restart (RFC 9494), and whether it asks its peer to
@@ -111,6 +116,19 @@ pub fn encode(kind: u8, body: &[u8]) -> Vec<u8> {
     [&MARKER[..], &((HEADER_BYTES + body.len()) as u16).to_be_bytes(), &[kind], body].concat()
 }
 
+/// The UPDATE that says that a family's first table is whole (RFC 4724).
+pub fn end_of_rib(family: Family) -> Vec<u8> {
+    match family {
+        Family::V4 => encode(UPDATE, &[0, 0, 0, 0]),
+        Family::V6 => encode(UPDATE, &[0, 0, 0, 6, 0x80, MP_UNREACH, 3, 0, 2, 1]),
+    }
+}
+
+/// Asks for a family's table.
+pub fn refresh(family: Family) -> Vec<u8> {
+    encode(ROUTE_REFRESH, &[0, if family == Family::V4 { 1 } else { 2 }, 0, 1])
+}
+
 /// None if it is malformed.
 pub fn decode(kind: u8, mut body: Bytes, encoding: Option<&Encoding>) -> Option<Message> {
     Some(match kind {
@@ -133,8 +151,9 @@ pub fn decode(kind: u8, mut body: Bytes, encoding: Option<&Encoding>) -> Option<
 
 fn open(mut rest: &[u8]) -> Option<Open> {
     const CAPABILITIES: u8 = 2;
-    let [_version, high, low, _, _, _, _, _, _] = take(&mut rest)?;
-    let mut open = Open { asn: u16::from_be_bytes([high, low]).into(), ..Open::default() };
+    let [_version, high, low, hold @ .., _, _, _, _] = take::<9>(&mut rest)?;
+    let (asn, hold_s) = (u16::from_be_bytes([high, low]).into(), u16::from_be_bytes(hold));
+    let mut open = Open { asn, hold_s, ..Open::default() };
     // RFC 9072.
     let is_extended = matches!(rest, [1..=255, 255, ..]) && take::<2>(&mut rest).is_some();
     let (mut parameters, mut is_multiprotocol) = (sized(&mut rest, is_extended)?, false);
@@ -143,6 +162,7 @@ fn open(mut rest: &[u8]) -> Option<Open> {
         while let Some([code]) = take(&mut capabilities).filter(|_| kind == CAPABILITIES) {
             is_multiprotocol |= code == MULTIPROTOCOL;
             open.marks_end |= code == GRACEFUL_RESTART;
+            open.marks_refresh |= code == ENHANCED_REFRESH;
             let value = sized(&mut capabilities, false)?;
             if code == LONG_LIVED {
                 open.knows_stale_routes = true;

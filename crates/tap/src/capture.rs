@@ -3,7 +3,9 @@
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::io::{self, IoSliceMut};
+use std::net::IpAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
@@ -43,6 +45,7 @@ struct Listener<'a> {
     dial_at: Instant,
     /// Why the tap's own session was last down.
     trouble: String,
+    addresses: BTreeSet<IpAddr>,
     established: Established,
     /// How many packets the kernel has dropped, as far as it has said.
     dropped: u32,
@@ -95,6 +98,7 @@ impl<'a> Listener<'a> {
             monitor: None,
             dial_at: Instant::now(),
             trouble: String::new(),
+            addresses: BTreeSet::new(),
             established: Established::new(),
             dropped: 0,
             late_bytes: 0,
@@ -131,6 +135,10 @@ impl<'a> Listener<'a> {
             self.give(now, Input::Late)?;
         }
         let read_at = self.read_sockets(true)?;
+        let lost = lost.or_else(|| {
+            let error = self.monitor.as_mut()?.check(&self.addresses, &self.established).err()?;
+            Some(self.lose_session(&error))
+        });
         // With that much unread, the daemon may have had to wait.
         if std::mem::take(&mut self.late_bytes) > self.packets.recv_buffer_size()? / 8 {
             self.give(read_at, Input::Late)?;
@@ -158,29 +166,32 @@ impl<'a> Listener<'a> {
             None if Instant::now() < self.dial_at => Ok(()),
             None => Monitor::connect(self.config).map(|monitor| self.monitor = Some(monitor)),
         };
-        let Err(error) = outcome else { return (bytes, None) };
+        (bytes, outcome.err().map(|error| self.lose_session(&error)))
+    }
+
+    /// Returns the reason to give for that.
+    fn lose_session(&mut self, error: &io::Error) -> String {
         (self.monitor, self.dial_at) = (None, Instant::now() + REDIAL);
         let Config { router, source, .. } = self.config;
         let trouble = format!("it has no session from {source} to the daemon at {router}");
         if std::mem::replace(&mut self.trouble, error.to_string()) != self.trouble {
             tracing::warn!("{trouble}: {error}");
         }
-        (bytes, Some(trouble))
+        trouble
     }
 
     /// The packets come first, since they say better why a socket has gone.
     fn read_sockets(&mut self, after_packets: bool) -> io::Result<Time> {
-        let (read_at, mut addresses) = (Time::now(), sockets::addresses()?);
-        addresses.insert(self.config.source);
+        let read_at = Time::now();
+        self.addresses = sockets::addresses()?;
+        self.addresses.insert(self.config.source);
         self.established = sockets::established(self.config.port, &self.established)?;
         if after_packets {
             self.read_packets(Time::now())?;
         }
         self.give_best(read_at.minus_ms(IDLE_MS))?;
-        self.give(
-            read_at,
-            Input::Sockets { read_at, addresses, established: self.established.clone() },
-        )?;
+        let (addresses, established) = (self.addresses.clone(), self.established.clone());
+        self.give(read_at, Input::Sockets { read_at, addresses, established })?;
         Ok(read_at)
     }
 

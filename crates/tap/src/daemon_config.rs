@@ -23,7 +23,7 @@ use self::statements::{changed, statements};
 use self::withholding::{hides_own_routes, withholding};
 use crate::Config;
 use crate::observer::Input;
-use crate::sighting::{Policy, Sighting};
+use crate::sighting::{Export, Policy, Sighting};
 
 /// A change must be seen within 2 s of its effect.
 const EVERY: Duration = Duration::from_millis(750);
@@ -75,6 +75,9 @@ pub fn watch(config: &Config, inputs: &SyncSender<(Time, Input)>) {
                 }
             });
             give(withholding(text));
+            if export::in_bird(&String::from_utf8_lossy(text), config.source) != Export::Unknown {
+                let _noticed_below = inputs.send((Time(0), Input::Bird));
+            }
             if let Err(error) = new.write(&path) {
                 tracing::warn!("cannot write {}: {error}", path.display());
             }

@@ -6,7 +6,7 @@
 //! configuration ────┘
 //! ```
 //!
-//! The tap sends the daemon nothing but an OPEN and KEEPALIVEs, on a session of its own.
+//! The tap has a session of its own with the daemon, on which it announces nothing.
 //! `programs/bgp.rules` declares the tables, and `docs/routers.md` has the set-up.
 
 #![cfg(target_os = "linux")]

@@ -1,13 +1,15 @@
 //! The tap's own iBGP session with the daemon, on which it only listens.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use inquest_roster::Time;
 use socket2::{Domain, Socket, Type};
 
-use crate::bgp::{KEEPALIVE, Message, OPEN, Open, decode, encode};
+use crate::bgp::{KEEPALIVE, Message, OPEN, Open, decode, encode, end_of_rib, refresh};
+use crate::observer::Established;
 use crate::packet::Packet;
 use crate::stream::Framer;
 use crate::{Config, capture};
@@ -16,6 +18,8 @@ use crate::{Config, capture};
 const HOLD_S: u16 = 9;
 /// An idle BIRD sends what it has queued only when something wakes it.
 const KEEPALIVE_EVERY: Duration = Duration::from_millis(250);
+/// The kernel acknowledges a KEEPALIVE at once, however busy the daemon is.
+const ACKNOWLEDGEMENT_WAIT: Duration = Duration::from_secs(1);
 const CONNECT_WAIT: Duration = Duration::from_millis(50);
 /// The daemon must have sent its OPEN by then.
 const OPEN_WAIT: Duration = Duration::from_secs(10);
@@ -23,13 +27,22 @@ const MAX_READ_BYTES: u64 = 1 << 20;
 /// From a range for documentation, so that no router has it.
 const IDENTIFIER: [u8; 4] = [198, 51, 100, 254];
 const AS_TRANS: u16 = 23_456;
+const CLOSED: &str = "the daemon closed the session";
 
 pub struct Monitor {
     pub socket: TcpStream,
     /// Until the daemon's OPEN has been answered.
     opening: Option<Framer>,
     last_sent: Instant,
+    last_heard: Instant,
+    /// For how long the daemon may be silent. None before its OPEN, and if it sends no KEEPALIVEs.
+    hold: Option<Duration>,
+    /// What goes with the next KEEPALIVE.
+    requests: Vec<u8>,
     local: SocketAddr,
+    router: SocketAddr,
+    /// Whether the kernel has listed the daemon's end of the connection, and its address.
+    was_listed: [bool; 2],
     /// The sequence number of the daemon's SYN, from its capture to that of the session's end.
     first: Option<u32>,
     read_bytes: u32,
@@ -55,16 +68,39 @@ impl Monitor {
         socket.connect_timeout(&router.into(), CONNECT_WAIT)?;
         socket.set_nonblocking(true)?;
         socket.set_tcp_nodelay(true)?;
+        socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_WAIT))?;
         let socket = TcpStream::from(socket);
         Ok(Self {
             local: socket.local_addr()?,
+            router,
+            was_listed: [false; 2],
             first: None,
             read_bytes: 0,
             unread: None,
             socket,
             opening: Some(Framer::default()),
             last_sent: Instant::now(),
+            last_heard: Instant::now(),
+            hold: None,
+            requests: Vec::new(),
         })
+    }
+
+    /// Fails if the daemon's end of the connection has gone, or its address. No packet need say so.
+    pub fn check(
+        &mut self,
+        addresses: &BTreeSet<IpAddr>,
+        established: &Established,
+    ) -> io::Result<()> {
+        let is_listed = [
+            established.contains_key(&(self.router, self.local)),
+            addresses.contains(&self.router.ip()),
+        ];
+        match (std::mem::replace(&mut self.was_listed, is_listed), is_listed) {
+            ([_, true], [_, false]) => Err(io::Error::other("the machine has lost that address")),
+            ([true, _], [false, _]) => Err(io::Error::other(CLOSED)),
+            _ => Ok(()),
+        }
     }
 
     /// Whether captured packets say when the daemon sent what is unread.
@@ -101,6 +137,9 @@ impl Monitor {
         let (before, outcome) = (into.len(), (&self.socket).take(most).read_to_end(into));
         self.read_bytes = self.read_bytes.wrapping_add((into.len() - before) as u32);
         self.unread.take_if(|it| excess(it.1, self.read_bytes) == 0);
+        if into.len() > before {
+            self.last_heard = Instant::now();
+        }
         outcome
     }
 
@@ -110,24 +149,40 @@ impl Monitor {
         let most = if is_behind && self.is_dated() { 0 } else { MAX_READ_BYTES };
         match self.append(most, into) {
             Ok(length) if (length as u64) < most => {
-                return Err(io::Error::other("the daemon closed the session"));
+                return Err(io::Error::other(CLOSED));
             }
             Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
             _ => {}
         }
+        if most > 0 && self.hold.is_some_and(|hold| self.last_heard.elapsed() > hold) {
+            return Err(io::Error::other("the daemon has been silent for the hold time"));
+        }
+        let mut messages = encode(KEEPALIVE, &[]);
         if let Some(opening) = &mut self.opening {
             opening.add(into);
             match opening.next_message().map(|(kind, body)| decode(kind, body, None)) {
-                Some(Some(Message::Open(open))) => self.socket.write_all(&reply(open.asn))?,
+                Some(Some(Message::Open(open))) => {
+                    let hold = Duration::from_secs(open.hold_s.min(HOLD_S).into());
+                    self.hold = Some(hold).filter(|it| !it.is_zero());
+                    // In one write, so that no daemon is left to wait for a tap that freezes.
+                    messages = [reply(open.asn), messages].concat();
+                    messages.extend(open.families.iter().copied().flat_map(end_of_rib));
+                    // Not at once: BIRD ignores a request until it has begun to send its first table.
+                    if open.marks_refresh && !open.marks_end {
+                        self.requests.extend(open.families.into_iter().flat_map(refresh));
+                    }
+                }
                 Some(Some(Message::Notification(reason))) => return Err(io::Error::other(reason)),
                 None if self.last_sent.elapsed() < OPEN_WAIT => return Ok(()),
                 _ => return Err(io::Error::other("the daemon sent no OPEN")),
             }
         } else if self.last_sent.elapsed() < KEEPALIVE_EVERY {
             return Ok(());
+        } else {
+            messages.append(&mut self.requests);
         }
         (self.opening, self.last_sent) = (None, Instant::now());
-        self.socket.write_all(&encode(KEEPALIVE, &[]))
+        self.socket.write_all(&messages)
     }
 }
 
@@ -137,9 +192,12 @@ fn excess(count: u32, over: u32) -> u64 {
 }
 
 /// An OPEN in the daemon's own AS. It offers both families, graceful restart for the End-of-RIB, and
-/// route refresh, without which the command that refreshes all peers reports an error. It takes
+/// route refresh with markers, for a daemon that sends no End-of-RIB. It takes
 /// IPv6 next hops for IPv4 routes (RFC 8950), or the daemon would give its own address in their place,
 /// and long-lived stale routes (RFC 9494), or it would withdraw them.
+///
+/// It says that it has just restarted. A daemon that restarts itself then leaves the tap out when it
+/// counts the peers whose tables it needs, so the tap neither prolongs that wait nor ends it early.
 fn reply(asn: u32) -> Vec<u8> {
     let families = [1, 4, 0, 1, 0, 1, 1, 4, 0, 2, 0, 1];
     let ipv6_next_hops = [5, 6, 0, 1, 0, 1, 0, 2];
@@ -147,8 +205,8 @@ fn reply(asn: u32) -> Vec<u8> {
     let capabilities = [
         &families[..],
         &ipv6_next_hops,
-        &[2, 0],
-        &[64, 2, 0, 0],
+        &[2, 0, 70, 0],
+        &[64, 2, 0x80, 0],
         &stale_routes,
         &[65, 4],
         &asn.to_be_bytes(),
@@ -160,20 +218,4 @@ fn reply(asn: u32) -> Vec<u8> {
 }
 
 #[cfg(test)]
-mod tests {
-    use bgpkit_parser::models::ParamValue;
-    use bgpkit_parser::parser::bgp::messages::parse_bgp_open_message;
-
-    use crate::bgp::HEADER_BYTES;
-
-    #[test]
-    fn the_tap_asks_for_ipv6_next_hops_and_stale_routes() {
-        let open =
-            parse_bgp_open_message(&mut super::reply(1).split_off(HEADER_BYTES).into()).unwrap();
-        let ParamValue::Capacities(all) = &open.opt_params[0].param_value else {
-            panic!("{open:?}")
-        };
-        let codes = Vec::from_iter(all.iter().map(|it| u8::from(it.ty)));
-        assert!(codes.contains(&5) && codes.contains(&71), "{codes:?}");
-    }
-}
+mod tests;

@@ -46,6 +46,8 @@ pub enum Input {
     /// That session is down, for this reason.
     BestLost(String),
     Config(Sighting),
+    /// The configuration is that of a BIRD.
+    Bird,
     /// Capture has ended.
     Failed,
 }
@@ -104,6 +106,7 @@ impl Observer {
             }
             Input::BestLost(reason) => self.best.lose(reason, &mut self.sightings),
             Input::Config(sighting) => self.sightings.push(sighting),
+            Input::Bird => self.best.expect_bird(&mut self.sightings),
             Input::Late | Input::Failed => {}
         }
         if self.addresses.is_some() { std::mem::take(&mut self.sightings) } else { Vec::new() }

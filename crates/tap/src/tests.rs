@@ -434,6 +434,19 @@ fn the_best_paths_are_given_whole_again_with_or_without_an_end_marker() {
     assert_eq!(wire.take(), ["?-route(2001:db8::/32)", r#"-blind("route","this router")"#]);
 }
 
+#[test]
+fn a_daemon_without_graceful_restart_shows_the_end_of_its_table_by_a_refresh() {
+    let without = BIRD_OPEN.replace("40020078", "80020078").replace("4700", "8000");
+    let mut wire = Wire::new(false);
+    wire.give(Input::Best([&without, KEEPALIVE, FRR_V4].map(captured).concat()));
+    wire.now = wire.now.plus_ms(5_000);
+    wire.sockets(false);
+    wire.give(Input::Best(encode(5, &[0, 1, 2, 1])));
+    assert!(!wire.take().iter().any(|it| it.starts_with("-blind")));
+    wire.give(Input::Best(encode(5, &[0, 2, 2, 1])));
+    assert_eq!(wire.take(), [r#"-blind("route","this router")"#]);
+}
+
 /// `fuzz/run` goes further, with coverage to guide it.
 #[test]
 fn no_damage_to_a_packet_makes_a_panic_or_a_tuple_that_the_node_would_refuse() {

@@ -167,7 +167,7 @@ fn a_best_path_that_the_daemon_keeps_from_the_tap_is_a_gap() {
     let family = ["router bgp 65004", "address-family ipv4 unicast"];
     let settings = [
         ("aggregate-address 10.6.0.0/15 summary-only", "10.6.0.0/16"),
-        ("neighbor 127.0.0.2 prefix-list tens out", "100.64.0.0/24"),
+        ("neighbor inquest prefix-list tens out", "100.64.0.0/24"),
     ];
     lab.configure("r4", &["ip prefix-list tens permit 10.0.0.0/8 le 32"]).unwrap();
     for (setting, hidden) in settings {

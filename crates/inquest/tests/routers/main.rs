@@ -4,6 +4,7 @@
 #![cfg(all(feature = "lab", target_os = "linux"))]
 
 mod faults;
+mod restarts;
 
 use std::collections::BTreeMap;
 use std::path::Path;

@@ -163,7 +163,8 @@ impl Router {
         let _ = write!(
             text,
             "router bgp {asn}\n bgp router-id {}\n no bgp network import-check\n no bgp default ipv4-unicast\n \
-             no bgp ebgp-requires-policy\n neighbor {TAP} remote-as {asn}\n neighbor {TAP} passive\n",
+             no bgp ebgp-requires-policy\n neighbor inquest peer-group\n neighbor inquest remote-as {asn}\n \
+             bgp listen range {TAP}/32 peer-group inquest\n",
             self.identifier()
         );
         for Session { peer, remote, has_md5, .. } in &sessions {
@@ -177,7 +178,7 @@ impl Router {
         for version in [4, 6] {
             let _ = write!(
                 text,
-                " address-family ipv{version} unicast\n  neighbor {TAP} activate\n  neighbor {TAP} route-reflector-client\n"
+                " address-family ipv{version} unicast\n  neighbor inquest activate\n  neighbor inquest route-reflector-client\n"
             );
             for Session { peer: Router { name, .. }, remote, .. } in
                 sessions.iter().filter(|it| it.version == version)
@@ -194,22 +195,28 @@ impl Router {
     }
 
     fn gobgp(&self) -> String {
-        let neighbor = |address: &str, asn: u32| {
+        let peer = |config, is_tap: bool| {
             json!({
-                "config": {"neighbor-address": address, "peer-as": asn},
+                "config": config,
                 "transport": {"config": {"passive-mode": true}},
-                "route-reflector": {"config": {"route-reflector-client": address == TAP}},
-                "graceful-restart": {"config": {"enabled": address == TAP}},
+                "route-reflector": {"config": {"route-reflector-client": is_tap}},
+                "graceful-restart": {"config": {"enabled": is_tap}},
                 "afi-safis": [{
                     "config": {"afi-safi-name": "ipv4-unicast"},
-                    "mp-graceful-restart": {"config": {"enabled": address == TAP}},
+                    "mp-graceful-restart": {"config": {"enabled": is_tap}},
                 }],
             })
         };
-        let sessions = self.sessions();
-        let peers = sessions.iter().map(|session| neighbor(&session.remote, session.peer.asn));
-        let neighbors = Vec::from_iter(peers.chain([neighbor(TAP, self.asn)]));
-        json!({"global": {"config": {"as": self.asn, "router-id": self.identifier()}}, "neighbors": neighbors}).to_string()
+        let neighbor = |it: &Session| {
+            peer(json!({"neighbor-address": it.remote, "peer-as": it.peer.asn}), false)
+        };
+        json!({
+            "global": {"config": {"as": self.asn, "router-id": self.identifier()}},
+            "neighbors": Vec::from_iter(self.sessions().iter().map(neighbor)),
+            "peer-groups": [peer(json!({"peer-group-name": "inquest", "peer-as": self.asn}), true)],
+            "dynamic-neighbors": [{"config": {"prefix": format!("{TAP}/32"), "peer-group": "inquest"}}],
+        })
+        .to_string()
     }
 
     fn bird(&self) -> String {
@@ -218,7 +225,7 @@ impl Router {
         text += &match self.name {
             OUTSIDE => "include \"more.conf\";\n".to_owned(),
             _ => format!(
-                "protocol bgp inquest {{ local as {asn}; neighbor {TAP} as {asn}; passive; rr client;\n  \
+                "protocol bgp inquest {{ local as {asn}; neighbor {TAP} as {asn}; passive; rr client; graceful restart off;\n  \
                  ipv4 {{ import none; export all; }}; ipv6 {{ import none; export all; next hop address ::1; }}; }}\n"
             ),
         };

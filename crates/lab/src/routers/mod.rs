@@ -319,6 +319,10 @@ impl Routers {
     }
 
     pub fn start_daemon(&mut self, name: &str) -> Result<()> {
+        self.start_daemon_with(name, &[])
+    }
+
+    pub fn start_daemon_with(&mut self, name: &str, flags: &[&str]) -> Result<()> {
         let home = self.path(name);
         let at = |file: &str| home.join(file).display().to_string();
         let (program, arguments) = match configs::daemon(name)? {
@@ -354,7 +358,7 @@ impl Routers {
             }
         };
         let mut command = self.command(name, program);
-        command.args(arguments.lines());
+        command.args(arguments.lines()).args(flags);
         self.spawn(format!("{name}-daemon"), command)
     }
 

@@ -11,7 +11,7 @@ pub fn in_frr(frr: &Statements, tap: IpAddr) -> Export {
     let is_client = lines.iter().any(|it| *it == ["route-reflector-client"]);
     let export = |words: &&[&str]| match **words {
         ["route-map", map, "out"] if !frr.actions(map).is_empty() => Export::Rewritten,
-        ["next-hop-self", "force" | "all"] => Export::Rewritten,
+        ["next-hop-self", ..] => Export::Rewritten,
         [_, _, "out"] | ["maximum-prefix-out" | "advertise-map", ..] => Export::Filtered,
         ["remote-as", ..] if !is_client => Export::Filtered,
         ["route-reflector-client"] => Export::All,
@@ -52,6 +52,12 @@ mod tests {
                  route-map PICK permit 10\n match community C\nroute-map SET permit 10\n set metric 5\n"
             )
         };
+        let listening = |line: &str| {
+            format!(
+                "router bgp 1\n bgp listen range 127.0.0.2/32 peer-group inquest\n \
+                 neighbor inquest remote-as 1\n neighbor inquest route-reflector-client\n {line}\n"
+            )
+        };
         let bird = |export: &str| {
             format!(
                 "protocol bgp inquest {{ neighbor 127.0.0.2 as 1; ipv4 {{ import none; export {export}; }}; }}\n\
@@ -65,6 +71,9 @@ mod tests {
             (frr("neighbor G route-map PICK out"), Export::Filtered),
             (frr("").replace("route-reflector-client", "passive"), Export::Filtered),
             (frr("neighbor 127.0.0.2 route-map SET out"), Export::Rewritten),
+            (frr("neighbor G next-hop-self"), Export::Rewritten),
+            (listening(""), Export::All),
+            (listening("neighbor inquest prefix-list L out"), Export::Filtered),
             (bird("all"), Export::All),
             (bird("all; # export none\n"), Export::All),
             (bird("where net != 10.0.0.0/8"), Export::Filtered),

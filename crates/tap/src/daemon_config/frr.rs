@@ -47,6 +47,11 @@ impl<'a> Statements<'a> {
                 ["neighbor", peer, "peer-group", group] => {
                     all.groups.entry(group).or_default().extend(peer.parse::<IpAddr>());
                 }
+                ["bgp", "listen", "range", range, "peer-group", group] => {
+                    let range = range.parse::<IpNet>().ok();
+                    let only = range.filter(|it| it.prefix_len() == it.max_prefix_len());
+                    all.groups.entry(group).or_default().extend(only.map(|it| it.addr()));
+                }
                 ["address-family", "ipv6"] | ["address-family", "ipv6", "unicast"] => {
                     family = Some(Family::V6)
                 }

@@ -32,10 +32,11 @@ pub struct Best {
     has_mixed_loop: bool,
     /// Whether any best path has had that AS. Most daemons refuse such paths.
     selects_loops: bool,
+    is_bird: bool,
 }
 
 struct Loading {
-    /// Those whose End-of-RIB has yet to come.
+    /// Those whose end marker has yet to come.
     families: BTreeSet<Family>,
     marks_end: bool,
     has_begun: bool,
@@ -59,11 +60,12 @@ impl Best {
                     self.own_as = Some(open.asn);
                     let families = open.families.iter().copied().map(Need::Family);
                     let mixed = open.mixes_families.then_some(Need::MixedFamilies);
-                    let stale = open.knows_stale_routes.then_some(Need::StaleRoutes);
+                    let passes_stale = open.knows_stale_routes || self.is_bird;
+                    let stale = passes_stale.then_some(Need::StaleRoutes);
                     self.offer(families.chain(mixed).chain(stale).collect(), out);
                     self.loading = Some(Loading {
                         families: open.families,
-                        marks_end: open.marks_end,
+                        marks_end: open.marks_end || open.marks_refresh,
                         has_begun: false,
                         last_news: None,
                     });
@@ -88,6 +90,10 @@ impl Best {
                         self.expect(Need::MixedFamilies, out);
                     }
                     out.extend(sightings(Rib::Best, update, false));
+                    self.tick(now, out);
+                }
+                Some(Message::EndOfTable(family)) => {
+                    self.loading.iter_mut().for_each(|it| _ = it.families.remove(&family));
                     self.tick(now, out);
                 }
                 Some(_) => {}
@@ -122,6 +128,14 @@ impl Best {
         }
     }
 
+    /// BIRD passes stale routes on to any peer that offers to take them, whatever it offers itself.
+    pub fn expect_bird(&mut self, out: &mut Vec<Sighting>) {
+        self.is_bird = true;
+        if self.offered.as_mut().is_some_and(|it| it.insert(Need::StaleRoutes)) {
+            out.push(Sighting::Lacks(Need::StaleRoutes, false));
+        }
+    }
+
     pub fn expect_mixed(&mut self, path: &[u32], out: &mut Vec<Sighting>) {
         match self.is_loop(path) && !self.selects_loops {
             true => self.has_mixed_loop = true,
@@ -142,7 +156,8 @@ impl Best {
 
     pub fn lose(&mut self, reason: String, out: &mut Vec<Sighting>) {
         let expected = std::mem::take(&mut self.expected);
-        *self = Self { expected, has_mixed_loop: self.has_mixed_loop, ..Self::default() };
+        let Self { has_mixed_loop, is_bird, .. } = *self;
+        *self = Self { expected, has_mixed_loop, is_bird, ..Self::default() };
         out.push(Sighting::Blind(Rib::Best, Some(reason)));
     }
 }
