@@ -59,10 +59,10 @@ class Feed:
     is the time until it has replaced each table in which an earlier feed left tuples.
 
     An application that polls its source calls `renew` when it is up to date, or `replace` again and
-    again. The feed then vouches only up to the last call, and over 2 s between two calls are a gap.
-    With `renews` false that is so from the start. Otherwise the application is itself the source,
-    and the feed vouches while this process runs. A feed that begins with `replace` does not vouch
-    for a table before it has given it.
+    again. Once it has done so for 2 s, the feed vouches only up to the last call, and over 2 s
+    between two calls are a gap. With `renews` false that is so from the start. Otherwise the
+    application is itself the source, and the feed vouches while this process runs. A feed that
+    begins with `replace` does not vouch for a table before it has given it.
     Batches of an `optional` table are left out while the rules lack it.
     """
 
@@ -101,7 +101,7 @@ class Feed:
         self._given: set[str] = set()
         self._replaced: set[str] = set()
         """By the application, since the last loss."""
-        self._polls = Polls()
+        self._polls = Polls(STALL_MS)
         self._begun_tables: set[str] | None = None
         """Those that have gone to the node, in lower case. None if the feed began with a change."""
         self._has_begun = self._has_connected = self._is_closed = self._is_listening = False
@@ -138,10 +138,11 @@ class Feed:
         self._add(whole=(table, [list(row) for row in rows]))
 
     def renew(self) -> None:
-        """Says that every change up to now has been reported. Ends the feed's own renewals."""
+        """Says that every change up to now has been reported."""
         with self._changed:
-            self._renews = False
             self._renew()
+            if self._renews:
+                self._polls.renewed(self._seen)
 
     def _renew(self) -> None:
         with self._changed:

@@ -381,10 +381,11 @@ class Feeds(OneNode):
         for renews, poll in polls:
             with Feed(self.socket, "dask", renews=renews) as feed:
                 feed.replace("worker", [])
-                for _ in range(ROUTINE):
+                for _ in range(ROUTINE + 1):
+                    time.sleep(STALL_MS / 1_000 / (ROUTINE - 0.5))
                     poll(feed)
                 stopped = int(now())
-                self.wait_until(lambda at=stopped: int(now()) > at + STALL_MS)
+                time.sleep(STALL_MS / 1_000)
                 poll(feed)
                 back = now()
                 poll(feed)
@@ -392,16 +393,18 @@ class Feeds(OneNode):
                 self.assertIsNotNone(self.whole("worker", back))
 
     def test_a_table_that_is_replaced_only_to_catch_up_is_not_polled(self) -> None:
-        after_losses, beside_changes = Polls(), Polls()
+        after_losses, beside_changes, in_a_burst = Polls(1), Polls(1), Polls(20)
         beside_changes.observed()
         for call in range(1, 20):
             after_losses.replaced("worker", call)
             after_losses.lost()
             beside_changes.replaced("worker", call)
-        self.assertEqual([after_losses.oldest(), beside_changes.oldest()], [None, None])
+            in_a_burst.replaced("worker", call)
+            in_a_burst.renewed(call)
+        self.assertEqual({it.oldest() for it in (after_losses, beside_changes, in_a_burst)}, {None})
 
     def test_one_poll_does_not_stand_for_that_of_another_table(self) -> None:
-        polls = Polls()
+        polls = Polls(1)
         for call in range(1, 20):
             polls.replaced("worker", call)
             polls.replaced("task", min(call, 5))
