@@ -260,14 +260,22 @@ impl<'w> Inquiry<'_, 'w> {
             kind.is_none_or(|kind| kind == change.kind())
                 && sides.any(|side| prefixes.iter().any(|pattern| pattern.matches(side)))
         };
-        for keys in prefixes.iter().map(Pattern::keys_only) {
+        // Up to this position, some change may be missing.
+        let mut cut_at = None;
+        for tuples in &prefixes {
             let is_plain = kind.is_none() && pattern.keys_only() == *pattern;
-            let seen = match self.scope.is_instant() {
-                true if is_plain => self.last(node, &keys, to, None),
-                true => self.changes(node, &keys, (self.scope.cutoff(), to), to, None),
-                false => self.changes(node, &keys, (from, to), from, None),
+            let (seen, is_cut) = match self.scope.is_instant() {
+                true if is_plain => (self.last(node, tuples, to, None), false),
+                true => self.latest_changes(node, tuples, (self.scope.cutoff(), to), to, None),
+                false => self.latest_changes(node, tuples, (from, to), from, None),
             };
+            let oldest = seen.first().map_or(Position::MAX, |it| it.it.position);
+            cut_at = cut_at.max(is_cut.then_some(oldest));
             changes.extend(seen.into_iter().filter(is_wanted));
+        }
+        changes.retain(|change| Some(change.it.position) >= cut_at);
+        if cut_at.is_some() && changes.is_empty() {
+            self.note_too_many(node, None);
         }
         changes.sort_by_key(NodeObservation::order);
         if self.scope.is_instant() {

@@ -79,8 +79,8 @@ pub(crate) fn part(view: &View, like: &Pattern, time: Time) -> Read<Vec<LogQuery
     let position_by = |time: Time| view.position_after(time.min(view.head.body.closed));
     let span = position_by(time.minus_ms(BEFORE_MS))?..position_by(time.plus_ms(AFTER_MS))?;
     let keys = like.by_first_column();
-    let receives = view.log.changes(keys.prefix(), span.clone(), MAX_MESSAGES)?;
-    let sends = view.log.changes(keys.outgoing().prefix(), span, MAX_MESSAGES)?;
+    let receives = view.log.changes(keys.prefix(), span.clone(), MAX_MESSAGES)?.with_cut().0;
+    let sends = view.log.changes(keys.outgoing().prefix(), span, MAX_MESSAGES)?.with_cut().0;
     let steps = receives.iter().chain(&sends).map(|message| LogQuery::step(message.position));
     let replayed = sends.iter().step_by(sends.len().div_ceil(REPLAYED).max(1));
     Ok(steps.chain(replayed.map(|send| LogQuery::Replay { position: send.position })).collect())

@@ -75,10 +75,13 @@ impl Members {
             let beliefs = match family.wanted {
                 Wanted::Since(since) => {
                     let span = position_by(since)?.min(before)..before;
-                    let sends =
-                        view.log.changes(pattern.outgoing().prefix(), span.clone(), MAX_QUERIES)?;
+                    let sends = view
+                        .log
+                        .changes(pattern.outgoing().prefix(), span.clone(), MAX_QUERIES)?
+                        .with_cut()
+                        .0;
                     peers.extend(sends.iter().map(|send| Tuple::new(&send.key, &[]).peer()));
-                    view.log.changes(pattern.prefix(), span, MAX_QUERIES)?
+                    view.log.changes(pattern.prefix(), span, MAX_QUERIES)?.with_cut().0
                 }
                 Wanted::Standing if is_met => {
                     // Otherwise each would be asked for only once its receive had been read.

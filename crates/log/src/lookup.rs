@@ -50,6 +50,14 @@ pub struct Searched {
     pub cut_at: Option<Position>,
 }
 
+impl Searched {
+    /// The same, with `cut_at` also set if the search has ended at this limit.
+    pub fn cut_by(self, limit: usize) -> Self {
+        let oldest = self.versions.first().filter(|_| self.versions.len() >= limit);
+        Self { cut_at: self.cut_at.max(oldest.map(|it| it.position + 1)), ..self }
+    }
+}
+
 impl Reach {
     pub const ALL: Self = Self { whole_key: false, only_last: false, snapshots: usize::MAX };
 }

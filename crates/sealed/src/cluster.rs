@@ -13,6 +13,7 @@ const NOTES_BYTES: usize = 256 << 20;
 const NOTES_OVERFLOW_BYTES: usize = 128 << 20;
 /// The same for the notaries' log. Each request names them all.
 const FLEET_PAGES_BYTES: usize = 16 << 20;
+const MOST_OBSERVED: usize = 16_384;
 
 /// The rosters with their programs parsed: all that a checker takes on trust. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -23,6 +24,8 @@ pub struct Cluster {
     notes: Arc<NoteShelf>,
     fleet_pages: Arc<FleetPages>,
     pub(crate) highest_cap: usize,
+    /// The most changes of an observed table that one read gives.
+    pub most_observed: usize,
     /// See [`Cluster::proving`].
     pub claims: Option<Arc<Answer>>,
 }
@@ -56,6 +59,7 @@ impl Cluster {
             notes,
             fleet_pages,
             highest_cap: usize::MAX,
+            most_observed: MOST_OBSERVED,
             claims: None,
         })
     }
@@ -63,6 +67,11 @@ impl Cluster {
     /// The same cluster, in which no search goes further than this. It lets small tests meet every cap.
     pub fn with_caps_of(self, highest_cap: usize) -> Self {
         Self { highest_cap, memo: Memo::default(), ..self }
+    }
+
+    /// The same for the reads of observed tables.
+    pub fn with_reads_of(self, most_observed: usize) -> Self {
+        Self { most_observed, memo: Memo::default(), ..self }
     }
 
     /// The same cluster with nothing at hand, and with room for so many bytes of each node's notes.
@@ -105,6 +114,7 @@ impl Cluster {
         let programs = self.programs.get(..=version as usize)?.to_vec();
         Some(Self {
             highest_cap: self.highest_cap,
+            most_observed: self.most_observed,
             claims: self.claims.clone(),
             rosters: self.rosters.up_to(version)?,
             programs,

@@ -13,17 +13,49 @@ use crate::View;
 pub const MAX_VERSIONS: usize = 100_000;
 pub const SNAPSHOTS_FOR_ONE: usize = 32;
 
-/// The versions of a pattern's keys, by position, and whether older ones were cut off.
+/// The newest versions in a span, by position. Each way to get at them says what happens if there
+/// are older ones, so a part cannot pass for the whole.
+#[must_use]
+pub struct Newest {
+    versions: Vec<Version>,
+    /// The positions before this have not been read.
+    cut_at: Option<Position>,
+}
+
+impl Newest {
+    /// From what a search with this limit, and no limit on its reach, has found.
+    pub(crate) fn of(versions: Vec<Version>, limit: usize) -> Self {
+        let cut_at = versions.first().filter(|_| versions.len() >= limit).map(|it| it.position);
+        Self { versions, cut_at }
+    }
+
+    /// All of the span, or [`Unread::TooLarge`].
+    pub fn whole(self) -> Read<Vec<Version>> {
+        self.cut_at.map_or(Ok(self.versions), |_| Err(Unread::TooLarge))
+    }
+
+    /// With the position before which nothing was read, if the span goes on there.
+    pub fn with_cut(self) -> (Vec<Version>, Option<Position>) {
+        (self.versions, self.cut_at)
+    }
+
+    /// Only for a search by a prefix alone. Under a pattern, use [`last_version`].
+    pub(crate) fn last(mut self) -> Option<Version> {
+        self.versions.pop()
+    }
+}
+
+/// Those of a pattern's keys among the newest `limit` under its prefix.
 pub fn versions(
     view: &View,
     pattern: &Pattern,
     positions: Range<Position>,
     limit: usize,
-) -> Read<(Vec<Version>, bool)> {
-    let mut versions = under_prefix(view, pattern, positions, limit, Reach::ALL)?.versions;
-    let cut = versions.len() >= limit;
-    versions.retain(|version| belongs(pattern, version));
-    Ok((versions, cut))
+) -> Read<Newest> {
+    let mut newest =
+        Newest::of(under_prefix(view, pattern, positions, limit, Reach::ALL)?.versions, limit);
+    newest.versions.retain(|version| belongs(pattern, version));
+    Ok(newest)
 }
 
 /// Every version of a pattern's keys in a span, or [`Unread::TooLarge`].
@@ -32,9 +64,22 @@ pub fn all_versions(
     pattern: &Pattern,
     positions: Range<Position>,
 ) -> Read<Vec<Version>> {
-    match versions(view, pattern, positions, MAX_VERSIONS)? {
-        (versions, false) => Ok(versions),
-        (_, true) => Err(Unread::TooLarge),
+    versions(view, pattern, positions, MAX_VERSIONS)?.whole()
+}
+
+/// The last version of a pattern's keys in a span, however many of other keys follow it.
+pub fn last_version(
+    view: &View,
+    pattern: &Pattern,
+    Range { start, mut end }: Range<Position>,
+) -> Read<Option<Version>> {
+    let mut limit = 1;
+    loop {
+        match versions(view, pattern, start..end, limit)?.with_cut() {
+            (found, Some(cut_at)) if found.is_empty() => end = cut_at,
+            (mut found, _) => return Ok(found.pop()),
+        }
+        limit = MAX_VERSIONS.min(limit * 8);
     }
 }
 

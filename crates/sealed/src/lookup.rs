@@ -12,6 +12,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::View;
+use crate::history::{MAX_VERSIONS, Newest};
 
 /// One call of the log reader. It is part of the format of evidence, so add only at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -208,13 +209,18 @@ impl<'a> Reader<'a> {
         self.note(self.log.last_changes(prefix, before, not_before), lookup)
     }
 
-    pub fn changes(
-        &self,
-        prefix: &[u8],
-        positions: Range<Position>,
-        limit: usize,
-    ) -> Read<Vec<Version>> {
-        Ok(self.changes_within(prefix, positions, limit, Reach::ALL)?.versions)
+    pub fn changes(&self, prefix: &[u8], positions: Range<Position>, limit: usize) -> Read<Newest> {
+        Ok(Newest::of(self.changes_within(prefix, positions, limit, Reach::ALL)?.versions, limit))
+    }
+
+    /// Every version under a prefix in a span, or [`Unread::TooLarge`].
+    pub fn all_changes(&self, prefix: &[u8], positions: Range<Position>) -> Read<Vec<Version>> {
+        self.changes(prefix, positions, MAX_VERSIONS)?.whole()
+    }
+
+    /// The last of them.
+    pub fn last_in(&self, prefix: &[u8], positions: Range<Position>) -> Read<Option<Version>> {
+        Ok(self.changes(prefix, positions, 1)?.last())
     }
 
     pub fn resets(

@@ -1,5 +1,6 @@
 //! Routers in a row, as taps report them: `r-0` - `r-1` - `r-2` - `r-3`. A peer's address is its name.
 
+mod busy;
 mod citations;
 mod deadlines;
 mod doubts;

@@ -589,6 +589,7 @@ impl Stage {
         let abridged = Some(whole.clone().abridged()).filter(|it| it.seal != whole.seal);
         for proof in abridged.into_iter().chain([whole]) {
             let fresh = Cluster::new(self.cluster.rosters().clone()).unwrap();
+            let fresh = fresh.with_reads_of(self.cluster.most_observed);
             let offline = proof.check(&fresh).unwrap().answer;
             assert_eq!(Answer { stats: verdict.answer.stats, ..offline }, verdict.answer);
         }

@@ -1,7 +1,7 @@
 //! What an observation went on to cause: the changes whose own trails pass through it.
 
 use foldhash::HashMap;
-use inquest_proof::{Gap, GapReason, Id};
+use inquest_proof::{Gap, Id};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::explain::{Branch, Claim, Explanation, Observations};
 use inquest_rules::{Pattern, Tuple};
@@ -12,8 +12,6 @@ use itertools::Itertools;
 use super::Inquiry;
 use super::account::Attribution;
 use super::reading::{Around, Lifetime, Lookup, NodeObservation};
-
-const TOO_MANY: &str = "it may have led to too many changes to follow; narrow the window";
 
 /// The observations of an instant, but with every gate open: each `not` holds, and a single key also has each value
 /// that it took up to some later time.
@@ -121,7 +119,7 @@ impl<'w> Inquiry<'_, 'w> {
                         false if node != cause.node => continue,
                         false => (seen.min(to), seen.plus_ms(rule.within_ms).min(to)),
                     };
-                    let (changes, mut gaps) =
+                    let (changes, gaps) =
                         self.quietly(|this| this.changes(node, &keys, span, span.1, Some(at)));
                     let later = changes.into_iter().filter(|it| it.it.seen() >= seen);
                     let next = later.unique_by(|it| it.it.tuple.key());
@@ -132,12 +130,6 @@ impl<'w> Inquiry<'_, 'w> {
                     // A feed that is blind may also have missed a removal that had waited for the cause.
                     if (is_open || may_wait && (is_cut || missed.is_some())) && !holds(self, false)
                     {
-                        let reason = GapReason::Limit(TOO_MANY);
-                        gaps.extend((is_cut && may_wait).then_some(Gap {
-                            node,
-                            under: Some(at),
-                            reason,
-                        }));
                         self.graph.gaps.extend(gaps);
                         missed.into_iter().for_each(|&it| self.note_found(it, at));
                     } else {
@@ -219,9 +211,7 @@ impl<'w> Inquiry<'_, 'w> {
             let later = self.changes(node, keys, (since, to), since, None);
             changes.extend(early.into_iter().chain(later).filter(cites));
         }
-        if std::mem::take(&mut self.found.more_changes) {
-            self.graph.gap(cause.node, Some(at), GapReason::Limit(TOO_MANY));
-        }
+        self.found.more_changes = false;
         changes
     }
 }

@@ -161,7 +161,7 @@ impl<'w> Inquiry<'_, 'w> {
             under,
         );
         if seen.is_cut && seen.observations.is_empty() {
-            self.graph.gap(node, under, GapReason::Limit(TOO_MANY));
+            self.note_too_many(node, under);
         }
         let unseen = seen.holes.first().map(|&(_, until)| until).filter(|&until| until > since);
         let unsearched = seen.unsearched.filter(|_| seen.observations.is_empty()).max(unseen);
@@ -194,16 +194,39 @@ impl<'w> Inquiry<'_, 'w> {
         &mut self,
         node: NodeId,
         keys: &Pattern,
-        (from, to): (Time, Time),
+        span: (Time, Time),
         covered: Time,
         under: Option<usize>,
     ) -> Vec<NodeObservation<'w>> {
+        let (changes, is_cut) = self.latest_changes(node, &keys.keys_only(), span, covered, under);
+        if is_cut {
+            self.note_too_many(node, under);
+        }
+        changes
+    }
+
+    /// The same, of those to or from some tuples. Also says whether older ones were left out.
+    pub fn latest_changes(
+        &mut self,
+        node: NodeId,
+        tuples: &Pattern,
+        (from, to): (Time, Time),
+        covered: Time,
+        under: Option<usize>,
+    ) -> (Vec<NodeObservation<'w>>, bool) {
+        let keys = &tuples.keys_only();
         self.doubt(node, keys, (covered.min(to), to), under);
-        let Some(seen) = self.span(node, keys, (from, to), true, under) else { return Vec::new() };
+        let Some(seen) = self.newest(node, tuples, (from, to), true, under) else {
+            return (Vec::new(), false);
+        };
         self.note_unseen(node, keys, seen, (covered, to), under);
         self.found.more_changes |= seen.is_cut;
         let changes = seen.observations.iter().filter(|it| it.seen() >= from);
-        changes.map(|it| NodeObservation { node, it }).collect()
+        (changes.map(|it| NodeObservation { node, it }).collect(), seen.is_cut)
+    }
+
+    pub fn note_too_many(&mut self, node: NodeId, under: Option<usize>) {
+        self.graph.gap(node, under, GapReason::Limit(TOO_MANY));
     }
 
     /// The changes of an observation's key within the lookback, up to that one. None is sought in a
@@ -365,7 +388,23 @@ impl<'w> Inquiry<'_, 'w> {
         }
     }
 
+    /// A read that is cut is a gap.
     fn span(
+        &mut self,
+        node: NodeId,
+        keys: &Pattern,
+        span: (Time, Time),
+        only_changes: bool,
+        under: Option<usize>,
+    ) -> Option<&'w Seen> {
+        let seen = self.newest(node, &keys.keys_only(), span, only_changes, under)?;
+        if seen.is_cut {
+            self.note_too_many(node, under);
+        }
+        Some(seen)
+    }
+
+    fn newest(
         &mut self,
         node: NodeId,
         keys: &Pattern,
@@ -407,7 +446,7 @@ impl<'w> Around<'_, '_, 'w> {
     ) -> Vec<Branch<Lifetime<'w>>> {
         let branches = search(self.inquiry.program, self);
         if matches!(branches.last(), Some(Branch::TooLarge)) {
-            self.inquiry.graph.gap(node, self.under, GapReason::Limit(TOO_MANY));
+            self.inquiry.note_too_many(node, self.under);
         }
         branches
     }
@@ -421,9 +460,6 @@ impl<'w> Around<'_, '_, 'w> {
 
     fn look_up(&mut self, node: NodeId, keys: &Pattern, only_changes: bool) -> Option<&'w Seen> {
         let seen = self.inquiry.span(node, keys, self.span, only_changes, self.under)?;
-        if seen.is_cut {
-            self.inquiry.graph.gap(node, self.under, GapReason::Limit(TOO_MANY));
-        }
         self.lookups.push(Lookup { node, keys: keys.clone(), seen, only_changes });
         Some(seen)
     }

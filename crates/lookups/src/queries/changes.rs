@@ -166,20 +166,29 @@ impl Changed {
 }
 
 impl Search<'_> {
-    fn window(&mut self, positions: Range<Position>, limit: usize) -> Read<()> {
-        let (versions, cut) = versions(self.view, self.pattern, positions, MAX_VERSIONS)?;
+    /// Reads on through the window until it has found a real change.
+    fn window(&mut self, Range { start, mut end }: Range<Position>, limit: usize) -> Read<()> {
         let unfiltered = self.kind.is_none() && self.pattern.keys_only() == *self.pattern;
         let reads = if unfiltered { limit } else { MAX_RECORDS };
-        let (mut unread, mut real) = (versions.iter().rev().enumerate().peekable(), None);
-        let mut skipped = 0;
-        while let Some((_, version)) = unread.next_if(|&(read, _)| read < reads || real.is_none()) {
-            let Some(change) = self.matching(version)? else {
-                skipped += 1;
-                continue;
-            };
-            self.found.count += 1;
-            real = real.or_else(|| change.is_real().then(|| change.clone()));
-            self.found.latest.extend((self.found.latest.len() < limit).then_some(change));
+        let mut real = None;
+        loop {
+            let (versions, cut_at) =
+                versions(self.view, self.pattern, start..end, MAX_VERSIONS)?.with_cut();
+            let mut unread = versions.iter().rev().enumerate().peekable();
+            while let Some((_, version)) =
+                unread.next_if(|&(read, _)| read < reads || real.is_none())
+            {
+                let Some(change) = self.matching(version)? else { continue };
+                self.found.count += 1;
+                real = real.or_else(|| change.is_real().then(|| change.clone()));
+                self.found.latest.extend((self.found.latest.len() < limit).then_some(change));
+            }
+            self.found.count += if unfiltered { unread.len() as u64 } else { 0 };
+            self.found.more = cut_at.is_some() || (!unfiltered && unread.peek().is_some());
+            match cut_at.filter(|_| real.is_none()) {
+                Some(cut_at) => end = cut_at,
+                None => break,
+            }
         }
         if let Some((oldest, real)) = self.found.latest.last_mut().zip(real)
             && real.position < oldest.position
@@ -187,10 +196,6 @@ impl Search<'_> {
             *oldest = real;
         }
         self.found.latest.reverse();
-        if unfiltered {
-            self.found.count = versions.len() as u64 - skipped;
-        }
-        self.found.more = cut || (!unfiltered && unread.peek().is_some());
         Ok(())
     }
 
@@ -221,7 +226,7 @@ impl Search<'_> {
                 Some(oldest) if newest.len() == limit => until = oldest.position,
                 _ => break,
             }
-            if limit >= MAX_VERSIONS {
+            if limit >= MAX_VERSIONS && renewal.is_some() {
                 self.found.more = true;
                 return Ok(renewal);
             }
@@ -322,7 +327,8 @@ pub(super) fn first_version<T>(
 ) -> Read<Option<T>> {
     let (mut spans, mut left) = (vec![positions], MAX_VERSIONS);
     while let Some(Range { start, end }) = spans.pop() {
-        let (found, is_cut) = versions(view, pattern, start..end, MAX_RECORDS)?;
+        let (found, cut_at) = versions(view, pattern, start..end, MAX_RECORDS)?.with_cut();
+        let is_cut = cut_at.is_some();
         left = left.checked_sub(if is_cut { 1 } else { found.len() }).ok_or(Unread::TooLarge)?;
         if is_cut {
             spans.extend([start.midpoint(end)..end, start..start.midpoint(end)]);

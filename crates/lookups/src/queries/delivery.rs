@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use inquest_log::{Entry, LinkKey, Message, Read, Unread, Version};
+use inquest_log::{Entry, LinkKey, Message, Read, Version};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Kind;
-use inquest_sealed::history::{MAX_VERSIONS, all_versions};
+use inquest_sealed::history::all_versions;
 use inquest_sealed::view::message_in;
 use inquest_sealed::{Scope, View};
 
@@ -61,7 +61,7 @@ pub(super) fn heard_from(
     let span = view.position_after(scope.from)?..view.position_after(scope.to)?;
     let link = LinkKey::Incoming.of(peer);
     if view.log.version(&link, span.start)?.is_none()
-        && view.log.changes(&link, span.clone(), 1)?.is_empty()
+        && view.log.last_in(&link, span.clone())?.is_none()
     {
         return Ok(Vec::new());
     }
@@ -95,7 +95,5 @@ pub(super) fn last_start(
 
 /// The batches from `peer` and the resets of its link, in order.
 fn link_changes(view: &View, peer: NodeId, span: Range<Position>) -> Read<Vec<Version>> {
-    let mut changes = view.log.changes(&LinkKey::Incoming.of(peer), span, MAX_VERSIONS)?;
-    changes.sort_unstable_by_key(|change| change.position);
-    if changes.len() < MAX_VERSIONS { Ok(changes) } else { Err(Unread::TooLarge) }
+    view.log.all_changes(&LinkKey::Incoming.of(peer), span)
 }

@@ -13,7 +13,7 @@ use inquest_roster::{Format, Position, Time};
 use inquest_rules::{Cause, Event, Kind, Pattern, Program};
 use inquest_sealed::cap::Limits;
 use inquest_sealed::citers::{Citers, carries};
-use inquest_sealed::history::{MAX_VERSIONS, all_versions, versions};
+use inquest_sealed::history::{all_versions, last_version, versions};
 use inquest_sealed::view::message_in;
 use inquest_sealed::{Scope, View};
 use itertools::Itertools;
@@ -290,7 +290,7 @@ fn prompt_receive(
             break;
         }
         let positions = block.positions.start.max(view.floor)..block.positions.end;
-        let versions = view.log.changes(message.tuple.key(), positions, MAX_VERSIONS)?;
+        let versions = view.log.all_changes(message.tuple.key(), positions)?;
         if let Some(position) = receive_among(view, message, versions)? {
             return Ok((view.log.record(position)?.time >= sent).then_some(position));
         }
@@ -320,7 +320,7 @@ fn receive_before(
         }
         // A send from just before the lookback may have come and gone by `end`.
         let floor = view.floor.min(end);
-        let later = view.log.changes(key, floor..end, MAX_VERSIONS)?;
+        let later = view.log.all_changes(key, floor..end)?;
         return receive_among(
             view,
             message,
@@ -330,9 +330,7 @@ fn receive_before(
     // A liar's date may lie beyond all that the receiver will ever have sealed.
     let before = sent.minus_ms(1).min(scope.to);
     let start = view.position_after(before)?.min(end);
-    if let found @ Some(_) =
-        receive_among(view, message, view.log.changes(key, start..end, MAX_VERSIONS)?)?
-    {
+    if let found @ Some(_) = receive_among(view, message, view.log.all_changes(key, start..end)?)? {
         return Ok(found);
     }
     // False dates can put it before `start`. Its batch tells it from the receive of an older send,
@@ -342,7 +340,7 @@ fn receive_before(
         Read::Ok(link.is_some_and(|link| link.commitment.body.time >= sent))
     };
     let from = if is_in_later_batch(start)? { 0 } else { view.block_by_time(before)?.start };
-    let earlier = view.log.changes(key, from.max(view.floor).min(start)..start, MAX_VERSIONS)?;
+    let earlier = view.log.all_changes(key, from.max(view.floor).min(start)..start)?;
     match receive_among(view, message, earlier.into_iter().rev())? {
         Some(position) if is_in_later_batch(position)? => Ok(Some(position)),
         _ => Ok(None),
@@ -369,7 +367,7 @@ fn receive_among(
 /// parts from the start, and the versions long after the first cost nothing.
 fn first_version(view: &View, key: &Pattern, span: Range<Position>) -> Read<Option<Position>> {
     let (mut start, mut length) = (span.start, FIRST_PART);
-    let Some(last) = versions(view, key, span, 1)?.0.pop() else { return Ok(None) };
+    let Some(last) = last_version(view, key, span)? else { return Ok(None) };
     while start < last.position {
         let end = last.position.min(start.saturating_add(length));
         if let Some(first) = all_versions(view, key, start..end)?.first() {
@@ -383,18 +381,20 @@ fn first_version(view: &View, key: &Pattern, span: Range<Position>) -> Read<Opti
 /// Whether a key had only a few values in a span, each of which went again before it had settled.
 fn only_passed(view: &View, key: &Pattern, span: Range<Position>) -> Read<bool> {
     if !has_directories(view, span.start)?
-        || versions(view, key, span.clone(), 1)?.0.iter().any(|last| last.live)
+        || last_version(view, key, span.clone())?.is_some_and(|last| last.live)
     {
         return Ok(false);
     }
-    let (versions, is_cut) = versions(view, key, span, FEW_VALUES)?;
-    for spell in versions.split_inclusive(|it| !it.live).filter(|_| !is_cut) {
+    let (versions, None) = versions(view, key, span, FEW_VALUES)?.with_cut() else {
+        return Ok(false);
+    };
+    for spell in versions.split_inclusive(|it| !it.live) {
         let [came, went] = [0, spell.len() - 1].map(|at| view.log.record(spell[at].position));
         if went?.time.ms_since(came?.time) >= SETTLED_MS {
             return Ok(false);
         }
     }
-    Ok(!is_cut)
+    Ok(true)
 }
 
 /// The removals that raced a change and came first, of tuples that rested on what it replaced. A key

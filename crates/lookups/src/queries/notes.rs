@@ -67,6 +67,7 @@ impl Search<'_> {
         for keys in query.plain_keys() {
             let standing = view.live(&keys, self.period.start)?;
             let last = under_prefix(view, &keys, self.earlier.clone(), MAX_VERSIONS, LAST_OF_EACH)?;
+            let last = last.cut_by(MAX_VERSIONS);
             self.cut_at = self.cut_at.max(last.cut_at);
             let last = last.versions.iter().rev().unique_by(|it| &it.key);
             let removed = last.filter(|it| !it.live && belongs(&keys, it)).cloned();
@@ -95,6 +96,7 @@ impl Search<'_> {
         let tables = query.keys.iter().map(|keys| keys.table());
         let tables = self.view.program_at_time(query.to)?.joined_with(tables);
         let last = log.changes_within(&links, self.earlier.clone(), MAX_VERSIONS, LAST_OF_EACH)?;
+        let last = last.cut_by(MAX_VERSIONS);
         self.cut_at = self.cut_at.max(last.cut_at);
         let mut down = Down::new();
         for last in last.versions.iter().rev().unique_by(|it| &it.key).filter(|it| !it.live) {

@@ -3,8 +3,11 @@
 //! An observation is logged at or after its own time, and perhaps long after. A feed's lease says
 //! how far it has got, so what was seen up to a time lies before the first lease that passes it.
 
+use std::iter::once;
+use std::ops::Range;
+
 use foldhash::HashMap;
-use inquest_log::{Key, Reach, Read, Record, Version};
+use inquest_log::{Key, Reach, Read, Record, Unread, Version};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Observed, Pattern, TableId, Tuple, Value};
 use inquest_sealed::evidence::first_that_holds;
@@ -16,9 +19,8 @@ use serde::{Deserialize, Serialize};
 
 use super::changes::{superseded, unsearched};
 use super::{Finding, Loss};
+use crate::log_check::MAX_LISTED;
 
-/// The most changes of one span.
-const MAX_CHANGES: usize = 16_384;
 /// How many of the latest records a search for last changes reads.
 const MAX_LAST: usize = 256;
 /// How many runs of a feed are told apart in one span. The time before them counts as unseen.
@@ -30,7 +32,8 @@ const STRIDE_MS: u64 = 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ObservedQuery {
-    /// What stood at `from`, and each change from then until `to`.
+    /// What stood at `from`, and each change from then until `to`. If `keys` has values too, only the
+    /// changes to or from those count.
     Span { keys: Pattern, from: Time, to: Time },
     /// The same for just the keys that changed.
     Changes { keys: Pattern, from: Time, to: Time },
@@ -49,7 +52,7 @@ pub enum ObservedQuery {
 pub struct Seen {
     /// In the order of the log. Of those before the span, only the last of each key that stood.
     pub observations: Vec<Observation>,
-    /// Whether older changes were left out.
+    /// Whether older changes were left out. Those that are given are right, but not what stood before them.
     pub is_cut: bool,
     /// A search for last changes stopped at this time, short of the lookback.
     pub unsearched: Option<Time>,
@@ -157,7 +160,7 @@ pub fn seen_between(
     keys: &Pattern,
     from: Time,
     to: Time,
-) -> Read<Option<std::ops::Range<Position>>> {
+) -> Read<Option<Range<Position>>> {
     let Some(feed) = Feed::of(view, keys) else { return Ok(None) };
     let (start, end) =
         (feed.position_after(keys, from.minus_ms(1))?, feed.position_after(keys, to)?);
@@ -169,12 +172,13 @@ impl Seen {
         &mut self,
         view: &View,
         keys: &Pattern,
-        positions: std::ops::Range<Position>,
+        positions: Range<Position>,
         (from, to): (Time, Time),
         is_whole: bool,
     ) -> Read<()> {
-        let (changes, is_cut) = versions(view, keys, positions.clone(), MAX_CHANGES)?;
-        let first = changes.first().filter(|_| is_cut).map_or(positions.start, |it| it.position);
+        let (wanted, keys) = (keys, &keys.keys_only());
+        let (changes, cut_at) = enough_versions(view, wanted, positions.clone(), (from, to))?;
+        let first = cut_at.unwrap_or(positions.start);
         let mut held = HashMap::<Key, usize>::default();
         let mut all = Vec::<Option<Observation>>::new();
         let changed = changes.iter().map(|version| &version.key).unique();
@@ -198,10 +202,18 @@ impl Seen {
             held.insert(version.key, all.len());
             all.push(Some(new));
         }
-        let is_shown =
-            |it: &Observation| it.stamp.seen <= to && (it.present || it.stamp.seen >= from);
-        (self.observations, self.is_cut) =
-            (all.into_iter().flatten().filter(is_shown).collect(), is_cut);
+        let is_shown = |it: &Observation| {
+            let is_wanted = || once(&it.tuple).chain(&it.before).any(|side| wanted.matches(side));
+            let is_change = it.stamp.seen >= from;
+            it.stamp.seen <= to
+                && if is_change {
+                    it.position >= first && (wanted == keys || is_wanted())
+                } else {
+                    it.present
+                }
+        };
+        self.observations = all.into_iter().flatten().filter(is_shown).collect();
+        self.is_cut = cut_at.is_some();
         Ok(())
     }
 
@@ -253,6 +265,37 @@ impl Seen {
         };
         self.offence = self.offence.take().or(first_that_holds(view, [claim])?);
         Ok(None)
+    }
+}
+
+/// The versions in a span, back to where enough of them are `wanted` changes within a window, and
+/// that position if there is one. No number of other versions hides one: a feed may be far behind
+/// its log, or the keys busy with other values. What stood at an instant is never cut.
+fn enough_versions(
+    view: &View,
+    wanted: &Pattern,
+    Range { start, mut end }: Range<Position>,
+    (from, to): (Time, Time),
+) -> Read<(Vec<Version>, Option<Position>)> {
+    let (keys, most) = (wanted.keys_only(), view.cluster.most_observed);
+    let (mut all, mut count) = (Vec::new(), 0);
+    loop {
+        let (page, cut_at) = versions(view, &keys, start..end, most)?.with_cut();
+        for version in page.iter().filter(|_| cut_at.is_some() && from < to) {
+            let observation = Observation::of(view, &view.log.record(version.position)?);
+            count += usize::from(observation.is_some_and(|it| {
+                (from..=to).contains(&it.seen()) && (*wanted == keys || wanted.matches(&it.tuple))
+            }));
+        }
+        all.extend(page.into_iter().rev());
+        match cut_at {
+            _ if all.len() > MAX_LISTED => return Err(Unread::TooLarge),
+            Some(cut_at) if count < most => end = cut_at,
+            _ => {
+                all.reverse();
+                return Ok((all, cut_at));
+            }
+        }
     }
 }
 
@@ -404,7 +447,7 @@ impl<'a> Feed<'a> {
         let end = self.first_past(time)?.map_or(view.head.body.end, |lease| lease.position);
         let leased = self.before(end)?.map_or(0, |lease| lease.position);
         let start = view.position_after(time)?.max(leased).min(end);
-        for Version { position, .. } in versions(view, keys, start..end, usize::MAX)?.0 {
+        for Version { position, .. } in versions(view, keys, start..end, MAX_LISTED)?.whole()? {
             if Observation::of(view, &view.log.record(position)?).is_some_and(|it| it.seen() > time)
             {
                 return Ok(position);

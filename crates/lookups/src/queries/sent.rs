@@ -48,8 +48,8 @@ impl Sent {
         let (time_block, now) =
             (view.block_by_time(time.min(closed))?, || view.position_after(time.min(closed)));
         let has_versions = |span: Range<Position>, limit| {
-            let (found, is_cut) = versions(view, pattern, span, limit)?;
-            Read::Ok(is_cut || !found.is_empty())
+            let (found, cut_at) = versions(view, pattern, span, limit)?.with_cut();
+            Read::Ok(cut_at.is_some() || !found.is_empty())
         };
         let mut unacked = held.map(|(cursor, _)| cursor);
         if let Some((mut cursor, signed)) = held {

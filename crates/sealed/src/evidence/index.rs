@@ -27,8 +27,8 @@ pub(super) fn unindexed(view: &View, position: Position, before: Position) -> Fo
     let found = view.log.version(&key, before)?;
     let agrees = last.as_ref().is_some_and(|last| last.position > position || *last == own)
         && found == last.filter(|last| last.live)
-        && view.log.changes(&key, position..position + 1, 1)? == [own]
-        && !view.log.changes(&key, position..before, 1)?.is_empty();
+        && view.log.last_in(&key, position..position + 1)? == Some(own)
+        && view.log.last_in(&key, position..before)?.is_some();
     Ok((!agrees).then(|| {
         let words = Words::new(view.cluster);
         let found = words::positions(found.map(|found| found.position).as_slice());
@@ -43,7 +43,7 @@ pub(super) fn unindexed(view: &View, position: Position, before: Position) -> Fo
 pub(super) fn misindexed(view: &View, key: &[u8], before: Position) -> Found {
     let Some(last) = before.checked_sub(1) else { return Ok(None) };
     let start = view.log.block_at(last)?.positions.start;
-    let change = view.log.changes(key, start..before, 1)?.pop();
+    let change = view.log.last_in(key, start..before)?;
     if change.as_ref().is_some_and(|change| *change.key != *key) {
         return Ok(None);
     }

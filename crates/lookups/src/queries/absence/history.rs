@@ -169,6 +169,9 @@ impl<'a> History<'a> {
         for beliefs in sources.iter().filter(|it| it.is_message()) {
             let changes =
                 under_prefix(view, beliefs, start..self.end, MAX_VERSIONS, reach)?.versions;
+            if changes.len() >= MAX_VERSIONS {
+                return Err(Unread::TooLarge);
+            }
             let last: BTreeMap<_, _> = changes.iter().map(|change| (&change.key, change)).collect();
             for end in last.into_values().filter(|it| !it.live && belongs(beliefs, it)) {
                 offers.extend(replaced_by(view, end)?.as_ref().and_then(row_of).map(|it| it.1));

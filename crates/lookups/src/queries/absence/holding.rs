@@ -169,7 +169,7 @@ pub(super) fn sends_under(
 /// away, and nor does a longer prefix of an address.
 pub(super) fn last_to_go(view: &View, scope: &Scope, pattern: &Pattern) -> Read<Option<Position>> {
     let window = view.position_after(scope.from.minus_ms(1))?..view.position_after(scope.to)?;
-    let (changes, is_cut) = versions(view, pattern, window, MAX_VERSIONS)?;
+    let (changes, cut_at) = versions(view, pattern, window, MAX_VERSIONS)?.with_cut();
     let (program, has_values) = (view.cluster.latest_program(), pattern.keys_only() != *pattern);
     for change in changes.iter().rev().filter(|change| has_values || !change.live) {
         let matches_before = |position| {
@@ -185,5 +185,5 @@ pub(super) fn last_to_go(view: &View, scope: &Scope, pattern: &Pattern) -> Read<
             return Ok(Some(change.position));
         }
     }
-    if is_cut { Err(Unread::TooLarge) } else { Ok(None) }
+    cut_at.map_or(Ok(None), |_| Err(Unread::TooLarge))
 }

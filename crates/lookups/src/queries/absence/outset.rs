@@ -387,7 +387,8 @@ fn first_held(view: &View, scope: &Scope, asked: &Pattern) -> Read<Option<Positi
         return Ok(held_during(view, scope, asked)?.first().map(|record| record.position));
     }
     let start = view.position_after(scope.from)?;
-    let (changes, is_cut) = versions(view, asked, logged_during(view, scope)?, MAX_VERSIONS)?;
+    let (changes, cut_at) =
+        versions(view, asked, logged_during(view, scope)?, MAX_VERSIONS)?.with_cut();
     // A longer prefix that goes gives the address back, and is then the change to explain.
     let later = changes.iter().filter(|it| it.live || it.position >= start);
     let later = later.map(|it| (it.position + 1, (!it.live).then_some(it.position)));
@@ -397,7 +398,7 @@ fn first_held(view: &View, scope: &Scope, asked: &Pattern) -> Read<Option<Positi
             return Ok(removal.or(Some(held)));
         }
     }
-    if is_cut { Err(Unread::TooLarge) } else { Ok(None) }
+    cut_at.map_or(Ok(None), |_| Err(Unread::TooLarge))
 }
 
 /// The oldest record that matches before a position.

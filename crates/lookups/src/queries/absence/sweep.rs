@@ -117,9 +117,9 @@ impl<'a> Sweep<'a> {
             cost += instant.cost;
             for pattern in instant.read {
                 if watched.insert(pattern.clone()) {
-                    let (later, is_cut) =
-                        versions(self.view, &pattern, at..window.end, MAX_VERSIONS)?;
-                    cost += if is_cut { MAX_COST + 1 } else { 0 };
+                    let (later, cut_at) =
+                        versions(self.view, &pattern, at..window.end, MAX_VERSIONS)?.with_cut();
+                    cost += if cut_at.is_some() { MAX_COST + 1 } else { 0 };
                     changes.extend(later.iter().map(|version| version.position));
                 }
             }

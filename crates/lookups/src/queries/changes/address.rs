@@ -4,7 +4,7 @@
 use inquest_log::Read;
 use inquest_roster::Position;
 use inquest_rules::{Pattern, Tuple};
-use inquest_sealed::history::{first_held, is_in_key, versions};
+use inquest_sealed::history::{first_held, is_in_key, last_version};
 use inquest_sealed::view::tuples_matching;
 use inquest_sealed::{ChangeKind, Scope, View};
 use itertools::Itertools;
@@ -92,7 +92,7 @@ pub(crate) fn resolve_within(
         let last = longest_among(pattern, last.iter().flat_map(Changed::sides));
         others.iter().position(|it| Some(it) == last.as_ref())
     } else {
-        let mut last = versions(view, pattern, start..end, 1)?.0;
+        let mut last = Vec::from_iter(last_version(view, pattern, start..end)?);
         if last.is_empty() {
             last = recent_versions(view, pattern, start, 1, snapshots)?.0;
         }

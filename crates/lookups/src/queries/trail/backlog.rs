@@ -7,7 +7,6 @@ use inquest_log::{BlockInfo, Entry, LinkKey, Read, Unread};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Cause;
 use inquest_sealed::View;
-use inquest_sealed::history::MAX_VERSIONS;
 
 /// How many records are searched for the end of a tick.
 const MAX_RECORDS: usize = 4096;
@@ -22,11 +21,7 @@ pub(super) fn behind_until(
 ) -> Read<Time> {
     let start = view.search_start(since, view.log.record(before)?.time)?.max(view.floor);
     let (link, mut until) = (LinkKey::Incoming.of(sender), since);
-    let batches = view.log.changes(&link, start.min(before)..before, MAX_VERSIONS)?;
-    if batches.len() == MAX_VERSIONS {
-        return Err(Unread::TooLarge);
-    }
-    for version in batches {
+    for version in view.log.all_changes(&link, start.min(before)..before)? {
         let record = view.log.record(version.position)?;
         if matches!(&record.entry, Entry::Batch(signed) if signed.body.time <= until) {
             until = until.max(record.time);

@@ -5,7 +5,7 @@ mod address;
 use inquest_log::{Read, Version};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Pattern, Tuple};
-use inquest_sealed::history::{MAX_VERSIONS, is_in_key, versions};
+use inquest_sealed::history::{MAX_VERSIONS, is_in_key, last_version, versions};
 use inquest_sealed::{ChangeKind, Scope, View};
 use itertools::Itertools;
 
@@ -323,7 +323,8 @@ impl Burst {
             return Ok(None);
         }
         let (mut first, mut changes) = (last.clone(), 1);
-        let earlier = versions(view, keys, start..self.last, MAX_VERSIONS)?.0;
+        let (earlier, mut cut_at) =
+            versions(view, keys, start..self.last, MAX_VERSIONS)?.with_cut();
         for (version, count) in earlier.iter().rev().zip(2..) {
             let Some(record) = record_of(view, key, version.position)? else { continue };
             if tuple_in(&record) != tuple_of(&old) {
@@ -331,10 +332,12 @@ impl Burst {
             } else if first.time.ms_since(record.time) >= QUIET_MS
                 || Some(record.position) <= under_way
             {
+                cut_at = None;
                 break;
             }
         }
-        let is_cut = changes > if self.is_cut { MAX_CHECKED_CHANGES } else { MAX_NET_CHANGES };
+        let is_cut = cut_at.is_some()
+            || changes > if self.is_cut { MAX_CHECKED_CHANGES } else { MAX_NET_CHANGES };
         let checked_from = if is_cut { last.time } else { first.time };
         Ok(Some(Self {
             span: Span::quiet_before(keys.clone(), checked_from, last.time, scope),
@@ -387,10 +390,10 @@ impl Start {
                 true => position,
                 false => view.search_start(quiet.max(limit), time)?,
             };
-            let (earlier, is_cut) =
-                versions(view, keys, from.max(view.floor)..position, MAX_VERSIONS)?;
+            let (earlier, cut_at) =
+                versions(view, keys, from.max(view.floor)..position, MAX_VERSIONS)?.with_cut();
             let Some(Self { first, changes, .. }) = Self::among(view, &earlier)? else {
-                start.is_cut = is_cut || (quiet < limit && position >= view.floor);
+                start.is_cut = cut_at.is_some() || (quiet < limit && position >= view.floor);
                 break;
             };
             start.first = first;
@@ -407,7 +410,9 @@ impl Start {
     /// None if the burst was over before the window.
     fn in_window(view: &View, scope: &Scope, keys: &Pattern, last: &Changed) -> Read<Option<Self>> {
         let opened = view.search_start(scope.from.minus_ms(1), scope.to)?.max(view.floor);
-        Self::among(view, &versions(view, keys, opened..last.position + 1, MAX_VERSIONS)?.0)
+        let (newest, _is_marked_as_cut_anyway) =
+            versions(view, keys, opened..last.position + 1, MAX_VERSIONS)?.with_cut();
+        Self::among(view, &newest)
     }
 
     fn among(view: &View, versions: &[Version]) -> Read<Option<Self>> {
@@ -447,5 +452,5 @@ fn real_change(view: &View, version: &Version) -> Read<Option<Changed>> {
 fn has_changes(view: &View, window: &Scope, key: &Pattern) -> Read<bool> {
     let positions =
         view.search_start(window.from.minus_ms(1), window.to)?..view.position_after(window.to)?;
-    Ok(!versions(view, key, positions, 1)?.0.is_empty())
+    Ok(last_version(view, key, positions)?.is_some())
 }

@@ -4,7 +4,7 @@
 use inquest_log::Read;
 use inquest_roster::Position;
 use inquest_rules::{Pattern, Tuple};
-use inquest_sealed::history::{is_in_key, versions};
+use inquest_sealed::history::{is_in_key, last_version};
 use inquest_sealed::{Scope, View};
 use itertools::Itertools;
 
@@ -104,7 +104,7 @@ impl Burst {
         let (start, end) = (view.search_start(from.minus_ms(1), to)?, view.position_after(to)?);
         let (in_force, mut found) = (longest_match(view, &address, end)?, Vec::new());
         for keys in address.covering() {
-            if keys != self.span.keys && !versions(view, &keys, start..end, 1)?.0.is_empty() {
+            if keys != self.span.keys && last_version(view, &keys, start..end)?.is_some() {
                 let changes = Changes::read(view, &period, &keys, None, 1)?;
                 for last in changes.latest.iter().filter(|it| Some(it.position) == changes.lead) {
                     let burst = Burst::read(view, scope, keys.clone(), last)?;
