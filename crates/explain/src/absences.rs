@@ -166,6 +166,8 @@ impl<'w> Graph<'w> {
         let (node, mut notes) = (self.vertices[at].id.node(), Vec::new());
         for found in ways {
             let is_dead = found.refused.as_ref().is_some_and(|it| self.is_dead_path(it, at));
+            let dead = found.refused.iter().filter(|_| is_dead);
+            self.trails.dead_ends.refused.extend(dead.map(|it| (at, it.clone())));
             if is_dead && found.tested.is_empty() {
                 continue;
             }

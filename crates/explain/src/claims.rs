@@ -7,7 +7,7 @@ use inquest_lookups::{
     Finding, LogQuery, Observation, ObservedQuery, Task, TrailFinding, TrailQuery, WhyNotFinding,
     WhyNotQuery,
 };
-use inquest_proof::{Body, Draft, Id, Link};
+use inquest_proof::{Body, DeadEnds, Draft, Id, Link};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
 use inquest_sealed::answer::{self, Kind, Status, parse_event_id};
@@ -55,7 +55,7 @@ impl<'w> Graph<'w> {
                 .chain(self.root)
                 .collect(),
             behind: claimed_links(saved, &places),
-            dead_ends: all.filter(has_gone).collect(),
+            dead_ends: DeadEnds { sends: all.filter(has_gone).collect(), ..DeadEnds::default() },
             ..Draft::default()
         };
         draft.stood = self.claimed_stood();

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::HashSet;
 use inquest_log::Record;
 use inquest_lookups::{Bursts, Finding, Fold, LogQuery, Task, TrailFinding, TrailQuery, Trigger};
-use inquest_proof::{GapReason, Trust};
+use inquest_proof::{DeadEnds, GapReason, Trust};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_sealed::Follow;
 use inquest_sealed::notes::Noted;
@@ -46,7 +46,7 @@ pub(crate) struct Trails<'w> {
     /// The last burst is folded into the net change, and has no ends or causes of its own.
     pub is_one_hunt: bool,
     /// Where the root's supports had gone by the end of the window, or never had grounds.
-    pub dead_ends: Vec<usize>,
+    pub dead_ends: DeadEnds,
     /// The vertices that could do without edges to their supports, and have them.
     pub unfolded: HashSet<usize>,
     /// Messages that will end something that the root rests on.

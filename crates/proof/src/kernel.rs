@@ -10,6 +10,7 @@
 //! | each record passes its checks, and each absence is true               | [`records`], [`absences`]     |
 //! | each link holds, and links tie each verified vertex to the question   | [`links`], [`connection`]     |
 //! | whatever a step cites is shown, traced to inputs, or a gap            | [`links`], [`trace`]          |
+//! | whatever decides an absence is traced to inputs, or a gap             | [`trace`]                     |
 //! | each listed loss that touches the answer is a gap                     | `losses`                      |
 //! | a node is named only with evidence that has been checked              | `prover::faults`              |
 //!
@@ -32,6 +33,7 @@ pub use self::connection::under_circles;
 pub(crate) use self::mark::Mark;
 pub use self::question::{CHANGES_BESIDE, CHANGES_IN_HISTORY};
 pub(crate) use self::records::{Compared, NO_EVIDENCE};
+pub use self::trace::DeadEnds;
 use crate::prover::{Body, Id, Prover, Trust};
 
 /// From a vertex to one that is further from the question.
@@ -48,8 +50,7 @@ pub struct Draft {
     pub loose: HashSet<Link>,
     /// See [`Prover::check_absent`].
     pub stood: Option<Time>,
-    /// See [`Prover::trace`].
-    pub dead_ends: Vec<usize>,
+    pub dead_ends: DeadEnds,
 }
 
 /// What has been checked early. Only the kernel can read or write it.
@@ -59,7 +60,7 @@ pub struct Ledger<'w> {
     links: links::Ledger,
     question: question::Ledger<'w>,
     records: records::Ledger,
-    trace: trace::Ledger,
+    trace: trace::Ledger<'w>,
 }
 
 /// The parts of a draft that hold. The default verifies nothing.

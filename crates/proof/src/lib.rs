@@ -31,7 +31,9 @@ pub use self::cells::MANY_VERTICES;
 pub use self::cut_offs::CutOffs;
 pub use self::findings::{AtHand, Findings, Taken};
 pub use self::gaps::{Gap, GapReason};
-pub use self::kernel::{CHANGES_BESIDE, CHANGES_IN_HISTORY, Checked, Draft, Link, under_circles};
+pub use self::kernel::{
+    CHANGES_BESIDE, CHANGES_IN_HISTORY, Checked, DeadEnds, Draft, Link, under_circles,
+};
 pub use self::notes::{Lookups, Unfiled};
 pub use self::parallel::map;
 pub use self::prover::{Body, Id, Prover, Trust, Vertex};

@@ -59,7 +59,7 @@ impl<'w> Graph<'w> {
     ) -> Option<Causes> {
         let change = burst.transition.as_ref().filter(|it| it.is_in_loop)?;
         let has_no_doubt = trails.iter().all(|trail| self.first_doubt(trail).is_none());
-        let is_dead = change.after.is_some() && !self.trails.dead_ends.is_empty();
+        let is_dead = change.after.is_some() && !self.trails.dead_ends.sends.is_empty();
         // Short of a hunt, a comparison may still verify a cause beside a broken trail.
         let may_be_lost = self.ends_in_a_hunt()
             || change.after.is_none() && change.before.is_some() && has_no_doubt;

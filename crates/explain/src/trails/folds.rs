@@ -93,7 +93,7 @@ impl<'w> Graph<'w> {
         let is_stalled = net.is_long() && first.changes > 1 && pauses.all(|it| it <= STALL_MS);
         let began = first.from.minus_ms(QUIET_MS)..first.to.plus_ms(QUIET_MS);
         let began_it = |gone| is_stalled || began.contains(&gone);
-        for at in self.trails.dead_ends.clone().into_iter().filter(|&at| at != root) {
+        for at in self.trails.dead_ends.sends.clone().into_iter().filter(|&at| at != root) {
             let step = self.step_at(at).filter(|step| step.foldable.is_some());
             let Some((record, event)) =
                 step.and_then(|it| Some((&it.record, it.record.entry.event()?)))
@@ -121,7 +121,8 @@ impl<'w> Graph<'w> {
     pub fn ends_in_a_hunt(&self) -> bool {
         let mut bursts = self.trails.bursts.iter().flat_map(|bursts| bursts.explained());
         self.trails.is_one_hunt
-            || bursts.any(|it| it.is_long() && (it.is_gone || !self.trails.dead_ends.is_empty()))
+            || bursts
+                .any(|it| it.is_long() && (it.is_gone || !self.trails.dead_ends.sends.is_empty()))
     }
 
     fn add_fold(&mut self, last: usize, fold: &'w Fold, Burst { span, .. }: &Burst) -> Option<()> {
@@ -187,13 +188,13 @@ impl<'w> Graph<'w> {
         let mut supports = Supports::Standing;
         while let Some(at) = due.pop() {
             let Some(step) = self.step_at(at).filter(|step| !step.is_baseless()) else {
-                self.trails.dead_ends.push(at);
+                self.trails.dead_ends.sends.push(at);
                 continue;
             };
             let mut edges = self.folded_causes(at).len();
             match step.foldable.map(|it| it.has_lasted) {
                 Some(Some(false)) if at != root => {
-                    self.trails.dead_ends.push(at);
+                    self.trails.dead_ends.sends.push(at);
                     continue;
                 }
                 Some(None) if at != root => {
@@ -208,12 +209,12 @@ impl<'w> Graph<'w> {
             }
             if self.vertices[at].next.len() < edges {
                 match self.wanted.is_empty() && self.gaps.iter().all(|gap| gap.under != Some(at)) {
-                    true => self.trails.dead_ends.push(at),
+                    true => self.trails.dead_ends.sends.push(at),
                     false => supports = Supports::Unknown,
                 }
             }
             due.extend(self.vertices[at].next.iter().filter(|&&next| seen.insert(next)));
         }
-        if self.trails.dead_ends.is_empty() { supports } else { Supports::Dead }
+        if self.trails.dead_ends.sends.is_empty() { supports } else { Supports::Dead }
     }
 }

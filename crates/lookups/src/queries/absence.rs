@@ -9,12 +9,13 @@ mod history;
 mod holding;
 mod outset;
 mod premises;
+mod relied;
 mod severed;
 mod spare;
 mod sweep;
 mod ways;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use inquest_log::{LinkKey, Reach, Read, Record, Unread};
@@ -78,6 +79,10 @@ pub struct Absence {
     /// the `deciding` beliefs.
     pub needs_replay: bool,
     pub deciding: BTreeSet<Pattern>,
+    /// The beliefs and derived tuples that [keep a match away](relied) at the end of the window.
+    pub relied_on: BTreeMap<Position, Tuple>,
+    /// Those that did so only before that.
+    pub once_relied_on: BTreeSet<Position>,
     /// The records under each value that outranks a match. None if the rules give one, by the log.
     outranked_by: Option<BTreeSet<Position>>,
     /// For a message in a large fleet, the record that matched when the question's tuple stood.
@@ -116,7 +121,7 @@ impl Absence {
             absence.standing = held_before(view, pattern, end)?;
         }
         if swept.from > scope.from {
-            absence.widen_to(Sweep::new(view, scope, pattern).run()?.0);
+            absence.widen_to(Sweep::new(view, scope, pattern).run()?.0, pattern);
         }
         if stood.is_some() && !absence.ways.is_empty() && floods_at(view, scope, pattern)? {
             absence.narrow(view.node(), view.program_at_time(scope.to)?);
@@ -126,6 +131,11 @@ impl Absence {
                 && let Some(deciding) = absence.deciding(view, scope, pattern, end)?
             {
                 (absence.needs_replay, absence.deciding) = (false, deciding);
+            }
+            // Nobody asks the sender of a spare message why it has sent another value.
+            for belief in absence.spare.iter().filter(|it| absence.missing.contains(it)) {
+                let held = held_before(view, &belief.keys_only(), end)?;
+                absence.relied_on.extend(held.iter().filter_map(row_of));
             }
             let beliefs =
                 absence.lacking().filter(|it| it.is_message() && !absence.spare.contains(it));
@@ -155,7 +165,11 @@ impl Absence {
     }
 
     /// What is missing at the window's end says where to go on. Its vertex speaks for the `whole` window.
-    fn widen_to(&mut self, whole: Self) {
+    fn widen_to(&mut self, whole: Self, pattern: &Pattern) {
+        // Where any value would do, those that were refused on the way are the dead paths of a hunt.
+        if pattern.keys_only() != *pattern {
+            self.once_relied_on = whole.once_relied_on;
+        }
         (self.was_held, self.outranked_by) = (whole.was_held, whole.outranked_by);
         self.is_unacknowledged |= whole.is_unacknowledged;
         self.needs_replay |= whole.needs_replay || whole.missing != self.missing;

@@ -46,6 +46,7 @@ impl<'w> Prover<'w> {
         if !absence.ever_absent || is_whole && absence.was_held {
             self.vertices[at].trust.lower_to(Trust::unverified(NOT_SO));
         }
+        self.ledger.trace.absences.push((at, absence, stood));
         match absence.needs_replay {
             true => self.replay_window(at, &keys, stood),
             false => self.ledger.absences.unreplayed.push((at, absence, stood)),

@@ -2,11 +2,12 @@
 //!
 //! A correct node passes on a liar's false value, and its own step then passes every check. So whatever
 //! the verb, each such value is traced back to inputs, and the node at which that fails is named.
+//! So is each value that decides an absence.
 
 use foldhash::HashSet;
-use inquest_lookups::{TrailFinding, TrailQuery};
+use inquest_lookups::{Absence, TrailFinding, TrailQuery};
 use inquest_roster::{NodeId, Position, Time};
-use inquest_rules::Cause;
+use inquest_rules::{Cause, Tuple};
 use inquest_sealed::cap::{Cap, Limits};
 
 use crate::gaps::Gap;
@@ -36,8 +37,21 @@ pub struct Flaw {
     pub is_folded: bool,
 }
 
+/// The values that a search says could not have lasted.
+#[derive(Clone, Default)]
+pub struct DeadEnds {
+    /// Sends that had gone by the end of the window. The path behind one is not traced if its receiver is proven
+    /// to have kept it.
+    pub sends: Vec<usize>,
+    /// Absences, each with a tuple that a condition refuses there, and that no node has a source for any more. No
+    /// other value in its place would give a match, so it decides nothing.
+    pub refused: HashSet<(usize, Tuple)>,
+}
+
 #[derive(Default)]
-pub(super) struct Ledger {
+pub(super) struct Ledger<'w> {
+    /// The absences that have been checked and not yet traced, with the hint that each was read with.
+    pub absences: Vec<(usize, &'w Absence, Option<Time>)>,
     /// How many vertices have been traced. None until the lists have been.
     traced: Option<usize>,
     started: HashSet<Place>,
@@ -57,10 +71,7 @@ impl Unshown {
 
 impl Prover<'_> {
     /// Traces what the vertices since the last call rest on, and gives the flaws that it has met.
-    ///
-    /// `dead_ends` are sends that had gone by the end of the window. The path behind one is not traced if its
-    /// receiver is proven to have kept it.
-    pub fn trace(&mut self, dead_ends: &[usize]) -> Vec<Flaw> {
+    pub fn trace(&mut self, dead_ends: &DeadEnds) -> Vec<Flaw> {
         let mut trace = std::mem::take(&mut self.ledger.trace);
         let (new, known) = (trace.traced.unwrap_or(0)..self.vertices.len(), trace.flaws.len());
         for start in Vec::from_iter(new.clone().filter_map(|at| self.folded(at, dead_ends))) {
@@ -73,6 +84,14 @@ impl Prover<'_> {
             if trace.traced.is_none() {
                 starts.extend(self.listed_changes().chain(self.superseded_beliefs()));
             }
+        }
+        for (at, absence, stood) in std::mem::take(&mut trace.absences) {
+            self.check_relied_on(at, absence, dead_ends);
+            // On a path through a large fleet, only the end of the window counts.
+            let earlier = absence.once_relied_on.iter();
+            let earlier = earlier.filter(|_| stood.is_none() || self.root == Some(at));
+            starts
+                .extend(earlier.map(|&it| Unshown::at(self.vertices[at].id.node(), it, Some(at))));
         }
         trace.traced = Some(new.end);
         starts.retain(|it| trace.started.insert(it.place));
@@ -93,7 +112,7 @@ impl Prover<'_> {
     }
 
     /// Traces the rest, and checks each flaw that has not become a vertex.
-    pub(super) fn finish_trace(&mut self, dead_ends: &[usize]) -> Limits {
+    pub(super) fn finish_trace(&mut self, dead_ends: &DeadEnds) -> Limits {
         self.trace(dead_ends);
         for Flaw { place: (node, position), under, .. } in
             std::mem::take(&mut self.ledger.trace.flaws)
@@ -106,16 +125,29 @@ impl Prover<'_> {
     }
 
     /// Whether a send is among the `dead_ends`, and its receiver's state is false. None if that was not read.
-    pub fn is_kept_falsely(&self, at: usize, dead_ends: &[usize]) -> Option<bool> {
+    pub fn is_kept_falsely(&self, at: usize, dead_ends: &DeadEnds) -> Option<bool> {
         let send = &self.step_at(at)?.record.entry.event()?.tuple;
-        if !send.is_outgoing() || !dead_ends.contains(&at) {
+        if !send.is_outgoing() || !dead_ends.sends.contains(&at) {
             return Some(false);
         }
         self.ledger.records.has_false_state.get(&send.peer()).copied()
     }
 
+    /// Checks what keeps a tuple away at the end of the window, as `get` checks what it lists.
+    fn check_relied_on(&mut self, at: usize, absence: &Absence, dead_ends: &DeadEnds) {
+        let (node, names) = (self.vertices[at].id.node(), self.cluster.latest_program());
+        for tuple in absence.relied_on.values() {
+            if let Some(keys) = names.pattern_of_key(tuple.key())
+                && !dead_ends.refused.contains(&(at, tuple.clone()))
+            {
+                let trust = self.verify_upstream(node, &keys, self.question.scope.to, Some(at));
+                self.doubt_question(node, trust);
+            }
+        }
+    }
+
     /// A message in flight, or a value that did not last and has no edges to what it rested on.
-    fn folded(&self, at: usize, dead_ends: &[usize]) -> Option<Unshown> {
+    fn folded(&self, at: usize, dead_ends: &DeadEnds) -> Option<Unshown> {
         match self.vertices[at] {
             Vertex {
                 id: Id::InFlight(node, send),

@@ -117,7 +117,7 @@ impl<'w> Graph<'w> {
 
     /// Has the nodes that keep a dead value alive offer it as their peers have logged.
     fn hear_dead_ends(&mut self, past: &mut Past<'w>) {
-        for at in self.trails.dead_ends.clone() {
+        for at in self.trails.dead_ends.sends.clone() {
             let event = self.step_at(at).and_then(|it| it.record.entry.event());
             if let Some(send) = event.map(|it| &it.tuple).filter(|it| it.is_outgoing()) {
                 past.hear_everywhere(self, &send.mirrored(send.peer()));

@@ -17,7 +17,7 @@ impl<'w> WhyTrials<'w> {
     /// Has the trials take from the logs the beliefs of each node that has changed a link or a filter for good, and
     /// that lies on the path of an offer to a node in the answer. Gives those nodes, and none unless the value is dead.
     pub(super) fn hear_rivals(&self, graph: &mut Graph<'w>, past: &mut Past<'w>) -> Vec<NodeId> {
-        if self.change.after.is_none() || graph.trails.dead_ends.is_empty() {
+        if self.change.after.is_none() || graph.trails.dead_ends.sends.is_empty() {
             return Vec::new();
         }
         let mut changed = self.changed_nodes(graph, past);

@@ -42,10 +42,10 @@ pub(super) struct Instant<'a> {
     pub program: &'a Program,
     pub before: Position,
     pub read: Vec<Pattern>,
-    rows: BTreeMap<Position, Tuple>,
+    pub rows: BTreeMap<Position, Tuple>,
     cost: usize,
     /// Whether any record that was read is more than the node's own word.
-    has_derived: bool,
+    pub has_derived: bool,
 }
 
 impl<'a> Sweep<'a> {
@@ -74,6 +74,8 @@ impl<'a> Sweep<'a> {
                     window.end
                 }
             };
+        let Absence { relied_on, once_relied_on, .. } = &mut self.found;
+        once_relied_on.retain(|it| !relied_on.contains_key(it));
         self.found.is_unacknowledged =
             !self.found.was_held && is_unacknowledged(view, scope, pattern)?;
         Ok((self.found, end))
@@ -109,6 +111,8 @@ impl<'a> Sweep<'a> {
         loop {
             let mut instant = Instant::new(self.view, self.scope, at)?;
             let is_absent = instant.matching(self.pattern)?.is_empty();
+            let earlier = std::mem::take(&mut self.found.relied_on);
+            self.found.once_relied_on.extend(earlier.into_keys());
             let ways = if is_absent { self.visit(&mut instant)? } else { Vec::new() };
             if at == window.end {
                 self.forget_what_came(window.end, is_absent)?;
@@ -172,6 +176,7 @@ impl<'a> Sweep<'a> {
             return Ok(Vec::new());
         }
         let ways = instant.program.ways(self.view.node(), self.pattern, instant)?;
+        self.found.relied_on = instant.relied_on(self.pattern, &ways);
         self.lately_missing = ways.iter().flat_map(Way::missing).cloned().collect();
         self.found.missing.extend(self.lately_missing.iter().cloned());
         for obstacle in ways.iter().flat_map(|way| &way.obstacles) {
