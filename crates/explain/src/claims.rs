@@ -226,7 +226,8 @@ impl<'w> Graph<'w> {
             _ => self.vertices[at].before,
         };
         self.vertices[at].before = own.or(listed).filter(|_| claimed.before.is_some());
-        let event = claimed.live.and(self.step_at(at))?.record.entry.event()?;
+        let event =
+            claimed.live.filter(|_| self.forward).and(self.step_at(at))?.record.entry.event()?;
         self.vertices[at].live =
             match self.find(node, &Task::Query(LogQuery::Effects { position }))? {
                 Ok(Finding::Effects(effects)) => Some(effects.live),
@@ -247,25 +248,25 @@ impl<'w> Graph<'w> {
         let bursts =
             self.question.subject.about().1.map(|it| TrailQuery::Bursts(Box::new(it.clone())));
         let bursts = bursts.filter(|_| self.is_asked_about(at));
-        let mut spans = Vec::new();
+        let (mut spans, mut folds) = (Vec::new(), Vec::new());
         for query in [TrailQuery::Trigger(last.position)].into_iter().chain(bursts) {
             match self.find(node, &Task::Query(query.into()))? {
                 Ok(Finding::Trail(TrailFinding::Trigger(it))) => {
-                    spans.extend(it.fold.iter().map(|it| &it.span))
+                    folds.extend(&it.fold);
+                    spans.extend(it.fold.iter().map(|it| &it.span));
                 }
                 Ok(Finding::Trail(TrailFinding::Bursts(it))) => {
-                    let folds =
-                        it.hunts().map(|it| it.1).chain(it.lingering.iter().map(|it| &it.1));
-                    spans.extend(
-                        it.explained()
-                            .map(|it| &it.span)
-                            .chain(&it.listed)
-                            .chain(folds.map(|it| &it.span)),
-                    );
+                    let own = it.hunts().map(|it| it.1).chain(it.lingering.iter().map(|it| &it.1));
+                    let own = own.collect_vec();
+                    spans.extend(it.explained().map(|it| &it.span).chain(&it.listed));
+                    spans.extend(own.iter().map(|it| &it.span));
+                    folds.extend(own);
                 }
                 _ => {}
             }
         }
+        folds.retain(|it| it.first == first.position && it.skipped.first() == Some(&last.position));
+        self.trails.folds.extend(folds.first().map(|&fold| (at, fold)));
         let key = last.entry.event()?.tuple.key();
         spans.retain(|it| it.keys.matches_key(key) && it.from <= first.time && last.time <= it.to);
         for span in spans {

@@ -112,6 +112,9 @@ impl Graph<'_> {
                 tried: tried.map(|&(near, far)| (ids[near].clone(), ids[far].clone())).collect(),
                 passed: named(&self.vertices.iter().positions(|it| it.tested).collect_vec()),
                 bystanders: named(&claimed.bystanders),
+                silent_since: (self.seal.cut_off_at(self.question.scope.to))
+                    .map(|(node, since)| (roster.name(node), since.to_string()))
+                    .collect(),
             };
         }
         self.render_trails(&mut answer, &ids);

@@ -5,7 +5,9 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use inquest_check::answer::Accusation;
-use inquest_check::{Answer, Checked, Cluster, Content, Match, check_file};
+use inquest_check::{
+    Answer, Checked, Cluster, Content, Match, Rejected, check_file, read_unchecked,
+};
 use inquest_net::{Dir, read_rosters};
 use inquest_query::screen::{Screen, fault_in_full};
 use inquest_query::{Asker, Verb, export, in_front, unless_starved};
@@ -26,6 +28,9 @@ pub struct Check {
 #[derive(clap::Args)]
 pub struct Show {
     file: PathBuf,
+    /// Check it against this roster [default: the one in --dir, if there is one]
+    #[arg(long, value_name = "FILE")]
+    roster: Option<PathBuf>,
     /// Unfold the causes of this vertex, or of `root`
     #[arg(long, value_name = "ID")]
     unfold: Option<String>,
@@ -150,7 +155,7 @@ fn checked_text(checked: &Checked, trusted: &Cluster) -> String {
             );
         }
         if checked.matches == Match::Unsearched {
-            text += "CHECKS  an earlier release saved it. Its vertices, links and faults are proven, and its causes were tested again\n        as far as its pages allow. Any that is marked UNTESTED, and its notes, are that\n        release's word. There may be further causes, or a liar beyond its pages. In reach of the cluster,\n        `check` without --roster searches again\n";
+            text += "CHECKS  an earlier release saved it. Its vertices, links and faults are proven, and its causes were tested again\n        as far as its pages allow. What else it says is shown only where that was confirmed.\n        There may be further causes, or a liar beyond its pages. In reach of the cluster,\n        `check` without --roster searches again\n";
         }
         text += &Screen::new(answer, TimeZone::system()).verdict();
     }
@@ -168,13 +173,15 @@ fn faults(checked: &Checked) -> &[Accusation] {
     }
 }
 
-pub fn show(args: Show, json: bool) -> anyhow::Result<ExitCode> {
+pub fn show(args: Show, dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
     let name = args.file.display();
-    let answer: Answer = serde_json::from_str(&read_text(&args.file)?)
-        .with_context(|| format!("{name} is not an answer; `check` reads evidence"))?;
+    let rosters = match &args.roster {
+        Some(path) => Some(read_rosters(path)?),
+        None => dir.rosters().ok(),
+    };
+    let answer = answer_in(&args.file, rosters.map(Cluster::new).transpose()?)?;
     serde_json::from_value::<Verb>(json!(answer.question.verb))
         .with_context(|| format!("{name} is not about a question that inquest knows"))?;
-    exit::complain(&format!("This is what the file says. `inquest check {name}` checks it."));
     match (args.format, args.unfold.as_deref()) {
         (Some(Format::Dot), _) => exit::print(&export::dot(&answer)),
         (Some(Format::Prov), _) => exit::print_json(&export::prov(&answer))?,
@@ -194,6 +201,39 @@ pub fn show(args: Show, json: bool) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// What a file's proof gives. Only without a proof, or its cluster's roster, is that the file's own word.
+fn answer_in(path: &Path, trusted: Option<Cluster>) -> anyhow::Result<Answer> {
+    let (name, text) = (path.display(), read_text(path)?);
+    let not_an_answer = || format!("{name} is not an answer; `check` reads evidence");
+    match trusted.map(|it| check_file(text.as_bytes(), &it)) {
+        Some(Ok(checked)) => {
+            if !checked.is_confirmed() || checked.matches == Match::Unsearched {
+                exit::complain(&format!(
+                    "This is what the file's proof gives today. `inquest check {name}` says more."
+                ));
+            }
+            match checked.content {
+                Content::Answer { answer, .. } => Ok(*answer),
+                Content::Evidence { .. } => anyhow::bail!(not_an_answer()),
+            }
+        }
+        None | Some(Err(Rejected::NoProof | Rejected::OtherCluster | Rejected::Newer(..))) => {
+            let (answer, is_cut) = read_unchecked(text.as_bytes()).with_context(not_an_answer)?;
+            exit::complain(&format!(
+                "This is what the file says. `inquest check {name}` checks it."
+            ));
+            if is_cut {
+                exit::complain(
+                    "An earlier release saved it, so its outcome, tests, cures and waits are left out. \
+                     Give --roster to have them proven.",
+                );
+            }
+            Ok(answer)
+        }
+        Some(Err(rejected)) => Err(rejected).with_context(|| format!("{name} does not check")),
+    }
 }
 
 fn read_text(path: &Path) -> anyhow::Result<String> {

@@ -366,6 +366,8 @@ pub struct Drawn {
     pub passed: Vec<String>,
     /// Those that have failed a test which lacked no page.
     pub bystanders: Vec<String>,
+    /// Each node that the seal shows to be cut off, whether or not the graph needs its end.
+    pub silent_since: BTreeMap<String, String>,
 }
 
 impl Answer {

@@ -44,10 +44,11 @@ pub(super) fn answers(
     is_intact: bool,
     is_older: bool,
 ) -> Result<Match, Rejected> {
-    // What the walk cost is the asker's own word.
-    proven.stats = saved.stats;
-    // A file of an earlier release does not say which causes were tested.
-    if saved.vertices.iter().all(|it| it.tested.is_none())
+    // No proof shows what the walk cost.
+    saved.stats = proven.stats;
+    // Releases up to 0.5.0 do not say which causes were tested.
+    if is_older
+        && saved.vertices.iter().all(|it| it.tested.is_none())
         && saved.cure.is_empty()
         && saved.other_cures.is_empty()
     {

@@ -3,24 +3,27 @@
 //! Searches change from one release to the next, and an old proof has only the pages that its own search read.
 //! So the file's graph goes to the kernel as a draft, which proves it with no search, and its causes are put to
 //! today's tests. Today's search also runs, as far as the pages go. Any liar that it finds counts. Its causes
-//! count only if it came to its end.
+//! count only if it came to its end. What else the file says is never [`shown`].
+
+mod shown;
 
 use foldhash::{HashMap, HashSet};
-use inquest_roster::Time;
+use inquest_roster::{Roster, Time};
 use inquest_sealed::Answer;
-use inquest_sealed::answer::{Accusation, Basis, Gap, Kind, Observed, Outcome, Status, Vertex};
+use inquest_sealed::answer::{Accusation, Burst, Gap, Kind, Outcome, Status, Vertex};
 use itertools::Itertools;
 
+pub(super) use self::shown::{proven_part, shown};
 use super::Match;
 use super::proof::LACKS_PAGES;
 
-/// The `LIMIT` lines of releases up to 0.5.0. `{}` stands for one word: a number, a node or a time.
+/// The `LIMIT` lines of releases up to 0.6.0. `{}` stands for one word: a number, a node or a time.
 const LIMITS: &str = include_str!("older/limits.txt");
 
 type ById<'a> = HashMap<&'a str, &'a Vertex>;
 
 /// `drawn` is what the kernel has made of the file's graph.
-pub(super) fn judge(saved: &Answer, drawn: &Answer, searched: &Answer) -> Match {
+pub(super) fn judge(saved: &Answer, drawn: &Answer, searched: &Answer, roster: &Roster) -> Match {
     let [own, proven, found] = [saved, drawn, searched].map(by_id);
     let is_proven = |it: &Vertex| {
         let is_in = |all: &ById| all.get(&*it.id).is_some_and(|new| says_no_more(it, new, saved));
@@ -43,8 +46,12 @@ pub(super) fn judge(saved: &Answer, drawn: &Answer, searched: &Answer) -> Match 
         Match::Revised("faults")
     } else if !has_the_gaps(saved, [&own, &proven], drawn, searched) {
         Match::Revised("gaps")
-    } else if !is_well_formed(saved, &own) || !has_the_lists(saved, drawn, searched) {
+    } else if !is_well_formed(saved, &own, roster) || !has_the_lists(saved, drawn, searched) {
         Match::Revised("summary")
+    } else if !has_the_bursts(saved, searched) {
+        Match::Revised("bursts")
+    } else if !is_as_sealed(saved, [drawn, searched]) {
+        Match::Revised("late or silent nodes")
     } else if !saved.limits.iter().all(|it| is_a_known_limit(it) || searched.limits.contains(it)) {
         Match::Revised("limits")
     } else if drawn.drawn.bystanders.iter().any(is_bystander) {
@@ -61,46 +68,11 @@ pub(super) fn judge(saved: &Answer, drawn: &Answer, searched: &Answer) -> Match 
         .any(|old| found.get(&*old.id).is_some_and(|new| old.rule != new.rule))
     {
         Match::Revised("vertices")
-    } else if !is_alike || has_other_words(saved, searched, &found) {
+    } else if !is_alike || shown::leaves_out(saved, &shown(saved, drawn, searched)) {
         Match::Unsearched
     } else {
         Match::Redrawn
     }
-}
-
-/// The file's answer, which claims only what has been shown today. Other causes and effects are untested.
-pub(super) fn marked(mut saved: Answer, drawn: &Answer, searched: &Answer) -> Answer {
-    let found = searched.vertices.iter().filter(|it| it.tested == Some(true)).map(|it| &it.id);
-    let passed: HashSet<_> = found.chain(&drawn.drawn.passed).collect();
-    saved.mark_tests(&saved.vertices.iter().map(|it| passed.contains(&it.id)).collect_vec());
-    let is_tested = saved.root_causes.first().is_some_and(|it| passed.contains(it));
-    if let Some(outcome) = saved.outcome.filter(|&it| {
-        ![Some(Outcome::Unknown), searched.outcome, drawn.outcome.filter(|_| is_tested)]
-            .contains(&Some(it))
-    }) {
-        let word = serde_json::to_string(&outcome).unwrap_or_default();
-        saved.limits.push(format!("its release gave the outcome {word}, which was not confirmed"));
-        saved.outcome = Some(Outcome::Unknown);
-    }
-    saved.more_waits |=
-        saved.waits.is_some() && (lacks_pages(searched) || !waits(&saved).eq(waits(searched)));
-    doubt_the_unseen(&mut saved, searched);
-    saved
-}
-
-/// Only a search can tell that nothing set an observation off, or accounts for it.
-fn doubt_the_unseen(saved: &mut Answer, searched: &Answer) {
-    let found = by_id(searched);
-    for Vertex { id, observed, .. } in &mut saved.vertices {
-        let today = found.get(&**id).and_then(|it| it.observed.as_ref()?.basis);
-        if let Some(Observed { basis, .. }) = observed.as_deref_mut()
-            && matches!(basis, Some(Basis::Unprompted | Basis::Unexplained))
-            && *basis != today
-        {
-            *basis = Some(Basis::Unknown);
-        }
-    }
-    saved.unexplained.retain(|it| searched.unexplained.contains(it));
 }
 
 fn waits(answer: &Answer) -> impl Iterator<Item = impl PartialEq> {
@@ -150,18 +122,12 @@ fn is_a_known_limit(line: &str) -> bool {
     LIMITS.lines().any(|known| {
         let mut words = known.split(' ').zip_longest(line.split(' '));
         words.all(|it| {
-            it.both().is_some_and(|(known, word)| known == word || known == "{}" && is_plain(word))
+            it.both().is_some_and(|(known, word)| {
+                let is_open = |end| word.strip_suffix(end).is_some_and(is_plain);
+                known == word || known.strip_prefix("{}").is_some_and(is_open)
+            })
         })
     })
-}
-
-/// Whether it says something of its search that today's does not.
-fn has_other_words(saved: &Answer, searched: &Answer, found: &ById) -> bool {
-    let is_repeated = |old: &Vertex| {
-        old.note.is_none() || found.get(&*old.id).is_some_and(|new| new.note == old.note)
-    };
-    !(saved.limits.iter().all(|it| searched.limits.contains(it))
-        && saved.vertices.iter().all(is_repeated))
 }
 
 fn says_no_more(old: &Vertex, new: &Vertex, saved: &Answer) -> bool {
@@ -171,8 +137,7 @@ fn says_no_more(old: &Vertex, new: &Vertex, saved: &Answer) -> bool {
         let causes = it.causes.iter().cloned().sorted().collect_vec();
         let cited = it.folded_causes.iter().cloned().sorted().collect_vec();
         let (reason, note, sentence_before, runner_up, tested, live) = Default::default();
-        let (folded, behind, ran_out, observed, status) =
-            (None, None, None, None, Status::Verified);
+        let (behind, ran_out, observed, status) = (None, None, None, Status::Verified);
         let words = Vertex { reason, note, sentence_before, runner_up, tested, live, ..it.clone() };
         (
             seen,
@@ -180,7 +145,6 @@ fn says_no_more(old: &Vertex, new: &Vertex, saved: &Answer) -> bool {
                 rule,
                 causes,
                 folded_causes: cited,
-                folded,
                 behind,
                 ran_out,
                 observed,
@@ -215,17 +179,18 @@ fn says_no_more(old: &Vertex, new: &Vertex, saved: &Answer) -> bool {
 
 /// Each node that the file accuses must be proven at fault, and it must name each liar that is.
 fn has_the_faults(saved: &Answer, today: [&Answer; 2]) -> bool {
-    let is_same = |old: &Accusation, new: &Accusation| {
-        Accusation { on_trigger_path: old.on_trigger_path, ..new.clone() } == *old
-    };
     let proven =
         today.iter().flat_map(|it| it.faults.iter().chain(it.known_liars.iter().flatten()));
     let mut accused = saved.faults.iter().chain(saved.known_liars.iter().flatten());
     let is_named = |new: &Accusation| {
         saved.faults.iter().any(|it| (&it.node, it.kind) == (&new.node, new.kind))
     };
-    accused.all(|old| proven.clone().any(|new| is_same(old, new)))
+    accused.all(|old| proven.clone().any(|new| is_same_charge(old, new)))
         && today.iter().flat_map(|it| &it.faults).all(is_named)
+}
+
+fn is_same_charge(one: &Accusation, other: &Accusation) -> bool {
+    Accusation { on_trigger_path: one.on_trigger_path, ..other.clone() } == *one
 }
 
 /// The file must list each node at which today's checks have met a gap.
@@ -253,19 +218,20 @@ fn has_the_gaps(
 }
 
 /// Whether its summary names only its own vertices, and only verified ones as causes.
-fn is_well_formed(saved: &Answer, own: &ById) -> bool {
+fn is_well_formed(saved: &Answer, own: &ById, roster: &Roster) -> bool {
     let bursts = saved.bursts.iter().flatten().chain(&saved.net_change);
     let mut causes = bursts.flat_map(|it| &it.causes).chain(&saved.root_causes);
-    let is_cause = |it: &Vertex| {
-        it.status == Status::Verified
-            && (it.self_reported
-                || matches!(it.kind, Kind::Absent | Kind::Standing | Kind::InFlight))
+    let may_be_a_cause = |it: &Vertex| {
+        it.self_reported || matches!(it.kind, Kind::Absent | Kind::Standing | Kind::InFlight)
     };
+    let is_cause = |it: &Vertex| it.status == Status::Verified && may_be_a_cause(it);
     let mut named = (saved.vertices.iter().filter_map(|it| it.behind.as_ref()))
         .chain(saved.root.iter().chain(&saved.lost).chain(&saved.unexplained))
         .chain(saved.leads.iter().chain(&saved.tainted).flatten())
         .chain(saved.waits.iter().flatten().map(|it| &it.vertex))
+        .chain(saved.missing.iter().filter_map(|it| it.under.as_ref()))
         .chain(saved.in_flight.iter().map(|it| &it.vertex));
+    let is_lead = |it: &Vertex| it.status == Status::Unverified && may_be_a_cause(it);
     let is_placed = |it: &Vertex| {
         let above = it.behind.as_deref().and_then(|id| own.get(id));
         above.is_none_or(|above| {
@@ -274,8 +240,12 @@ fn is_well_formed(saved: &Answer, own: &ById) -> bool {
         })
     };
     causes.all(|id| own.get(&**id).is_some_and(|it| is_cause(it)))
+        && saved.leads.iter().flatten().all(|id| own.get(&**id).is_some_and(|it| is_lead(it)))
+        && saved.missing.iter().all(|it| roster.find(&it.node).is_ok())
         && named.all(|id| own.contains_key(&**id))
         && saved.vertices.iter().all(is_placed)
+        && saved.vertices.iter().all(|it| it.kind != Kind::Absent || it.trigger.is_none())
+        && saved.outcome.is_some() == (saved.question.verb == "why-not")
         && saved.searched_from.iter().chain(&saved.checked_from).all(|it| Time::parse(it).is_some())
         && saved.digested <= Some(saved.vertices.len())
         && saved.digest == saved.digest().to_string()
@@ -297,6 +267,27 @@ fn has_the_lists(saved: &Answer, drawn: &Answer, searched: &Answer) -> bool {
                 && saved.root.is_some()
                 && (searched.root.is_none() || saved.question.verb == "why-late"))
         && saved.nearest.iter().all(|it| searched.nearest.contains(it))
+}
+
+/// So do the ends of a burst, which the headline quotes.
+fn has_the_bursts(saved: &Answer, searched: &Answer) -> bool {
+    let ends = |it: &Burst| Burst { causes: Vec::new(), ..it.clone() };
+    let all = |it: &Answer| {
+        let bursts = it.bursts.as_ref().map(|all| all.iter().map(ends).collect_vec());
+        (bursts, it.more_bursts, it.net_change.as_ref().map(ends))
+    };
+    all(saved) == all(searched)
+}
+
+/// Only the seal says who was late, or cut off.
+fn is_as_sealed(saved: &Answer, today @ [drawn, searched]: [&Answer; 2]) -> bool {
+    let is_spared = |(node, since): (&String, &String)| {
+        drawn.drawn.silent_since.get(node) == Some(since)
+            && (lacks_pages(searched) || searched.cut_off.contains(node))
+    };
+    saved.late.iter().all(|node| today.iter().any(|it| it.late.contains(node)))
+        && saved.cut_off.iter().sorted().eq(saved.silent_since.keys())
+        && saved.silent_since.iter().all(is_spared)
 }
 
 /// Whether today's search has what only a trial shows: the vertex, and the edge to it if the file has one. If it

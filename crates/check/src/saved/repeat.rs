@@ -43,8 +43,8 @@ impl Checked {
         let mut matches = compare::answers(saved.clone(), &mut then, true, file.is_older);
         if let (Ok(Match::Revised(_) | Match::Reworded), Some(drawn)) = (&matches, drawn) {
             let drawn = as_then(drawn);
-            matches = Ok(older::judge(&saved, &drawn, &then));
-            then = older::marked(saved, &drawn, &then);
+            matches = Ok(older::judge(&saved, &drawn, &then, self.rosters.latest()));
+            then = older::shown(&saved, &drawn, &then);
         }
         (self.matches, **own) = match matches {
             Ok(Match::Exact | Match::Redrawn) if is_seal_sound => (Match::Repeated, then),

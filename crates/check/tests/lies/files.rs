@@ -173,7 +173,7 @@ fn another_checkers_verdict_is_never_taken_on_its_word() {
 }
 
 #[test]
-fn an_answer_in_the_newest_roster_format_cannot_claim_an_older_checker() {
+fn an_answer_cannot_claim_a_checker_that_does_not_read_its_roster() {
     let files = Files::new();
     let mut answer: Answer = serde_json::from_str(&files.other).unwrap();
     let subject = Subject::Why { node: id(0), pattern: files.stage.pattern(ROUTE), change: None };
@@ -181,7 +181,7 @@ fn an_answer_in_the_newest_roster_format_cannot_claim_an_older_checker() {
     answer.vertices.reverse();
     answer.digest = answer.digest().to_string();
     let text = save_answer(&answer, &proof, files.stage.cluster.rosters(), &operator());
-    for older in 1..CHECKER {
+    for older in 1..=5 {
         let text =
             resaved(&text, &format!(r#""checker":{CHECKER}"#), &format!(r#""checker":{older}"#));
         assert!(files.reason(&text).ends_with("a vertex was changed"));

@@ -1,5 +1,7 @@
 //! Answers that an earlier checker saved, and files that only claim to be such.
 
+mod mutations;
+
 use inquest_check::answer::{Basis, Kind, Outcome, Vertex};
 use inquest_check::{
     Answer, CHECKER, Checked, Cluster, Content, Match, Proof, Subject, Verdict, check_file,
@@ -14,9 +16,12 @@ use crate::files::resaved;
 use crate::stage::{PREFIX, ROUTE, Stage, id, operator};
 use crate::verbs::with_a_fallback_in;
 
-/// Releases 0.4.0 and 0.5.0 saved these, for these tests' stories, for random rules and on real processes.
-const SAVED: [&[u8]; 2] =
-    [include_bytes!("older/0.4.0.jsonl.zst"), include_bytes!("older/0.5.0.jsonl.zst")];
+/// These releases saved them, for these tests' stories, for random rules and on real processes.
+const SAVED: [&[u8]; 3] = [
+    include_bytes!("older/0.4.0.jsonl.zst"),
+    include_bytes!("older/0.5.0.jsonl.zst"),
+    include_bytes!("older/0.6.0.jsonl.zst"),
+];
 
 /// The true ones whose proofs lack a page that the check of a vertex now reads.
 const REFUSED: &str = include_str!("older/refused.txt");
@@ -27,7 +32,7 @@ const UNREFUTED: &str = include_str!("older/unrefuted.txt");
 #[derive(Deserialize)]
 struct Saved {
     name: String,
-    /// Of 0.4.0: whether a later checker came to the same conclusions from the whole logs. Of 0.5.0: whether it is
+    /// Of 0.4.0: whether a later checker came to the same conclusions from the whole logs. Of the others: whether it is
     /// free of the bugs that are known in that release.
     is_true: bool,
     roster: String,
@@ -135,10 +140,13 @@ fn assert_confirmed(is_meant: impl Fn(&str) -> bool) {
     assert_eq!(refused.map(|(name, it)| format!("{name}: {:?}", it.matches)).join(", "), "");
 }
 
-fn checked_files(is_meant: impl Fn(&Saved) -> bool) -> impl Iterator<Item = (String, Checked)> {
+fn saved_files(is_meant: impl Fn(&Saved) -> bool) -> Vec<Saved> {
     let lines = String::from_utf8(SAVED.map(|it| zstd::decode_all(it).unwrap()).concat()).unwrap();
-    let files = lines.lines().map(|line| serde_json::from_str(line).unwrap()).filter(is_meant);
-    files.collect_vec().into_iter().map(|Saved { name, roster, file, .. }| {
+    lines.lines().map(|line| serde_json::from_str(line).unwrap()).filter(is_meant).collect()
+}
+
+fn checked_files(is_meant: impl Fn(&Saved) -> bool) -> impl Iterator<Item = (String, Checked)> {
+    saved_files(is_meant).into_iter().map(|Saved { name, roster, file, .. }| {
         let cluster = Cluster::new(Rosters::from_json(&roster).unwrap()).unwrap();
         (name, check_file(file.as_bytes(), &cluster).unwrap())
     })
@@ -202,6 +210,24 @@ fn an_older_label_passes_another_drawing_and_no_false_vertex_edge_or_conclusion(
     assert_eq!(
         after(&|it| it.limits.push("only the last 64 holds were followed".to_owned())),
         Match::Unsearched
+    );
+}
+
+#[test]
+fn a_file_without_its_marks_is_refused_or_shown_with_them() {
+    let mut stage = converged(&[(0, 1, 1), (1, 2, 1)]);
+    stage.put(0, &format!("deny(r-1, {PREFIX})"));
+    stage.wait(7);
+    let pattern = stage.pattern(&format!("route({PREFIX}, r-2)"));
+    let (walk, verdict) = stage.walk(stage.question(Subject::WhyNot { node: id(1), pattern }));
+    let mut bare = Answer { cure: Vec::new(), other_cures: Vec::new(), ..verdict.answer };
+    assert!(bare.vertices.iter().any(Vertex::is_untested));
+    bare.vertices.iter_mut().for_each(|it| it.tested = None);
+    let text = save_answer(&bare, &walk.proof(), stage.cluster.rosters(), &operator());
+    assert!(check_file(text.as_bytes(), &stage.cluster).is_err());
+    let older = checked_as(CHECKER - 1, &stage, &bare, &walk.proof()).content;
+    assert!(
+        matches!(older, Content::Answer { answer, .. } if answer.vertices.iter().any(Vertex::is_untested))
     );
 }
 
