@@ -41,7 +41,7 @@ pub use event::{Cause, Derivation, Event, MAX_GROUP_ROWS, MAX_SUPPORT, RuleId, S
 pub use follows::Misstep;
 pub use ipnet::IpNet;
 pub use model::{
-    Bounds, Candidate, Changed, Checkpoint, KeySet, Leeway, Model, Pin, Recall, Selections,
+    Bounds, Candidate, Changed, Checkpoint, KeySet, Leeway, Model, Order, Pin, Recall, Selections,
     Settled, Slice, Unsettled,
 };
 pub use obstacles::{Needs, Obstacle, Way};

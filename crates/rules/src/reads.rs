@@ -6,7 +6,7 @@ use inquest_roster::{NodeId, Position};
 
 use crate::expr::{Env, ME, Slots};
 use crate::rule::{Atom, Body, Check, Role, Rule};
-use crate::{Cause, Event, Kind, Pattern, Program, RuleId, Table, Tuple};
+use crate::{Cause, Event, Kind, Pattern, Program, RuleId, Table, TableId, Tuple};
 
 impl Program {
     /// Whether rules join these tuples with those of `table` at one node, with no message between.
@@ -177,6 +177,19 @@ impl Program {
         filters.any(
             |it| matches!(&it.check, Check::Every { rows, .. } if rows.atom.space == member.space()),
         )
+    }
+
+    /// Whether the tuples of a table say what has to be done: an `every` goes over them, or over what comes of them.
+    pub fn is_demanded(&self, table: TableId) -> bool {
+        let checks = self.rules.iter().flat_map(|rule| &rule.body.filters);
+        let members = checks.filter_map(|it| match &it.check {
+            Check::Every { rows, .. } => Some(self.table_at(rows.atom.space)),
+            _ => None,
+        });
+        let members = Vec::from_iter(members);
+        let read = self.reads_under(members.iter().copied());
+        !self.is_negated(table)
+            && read.iter().map(|it| it.1).chain(members).any(|it| it.id == table)
     }
 
     /// Whether a rule for `derived` has the table of `read` under a `count`, an `every`, or a `not` of many keys.

@@ -261,6 +261,7 @@ impl Graph<'_> {
         if let Some(confirmed) = confirmed.filter(|_| !self.is_about_staying()) {
             leaves = self.confirm(root, leaves, &confirmed, &ways);
             leaves.extend(self.lacked_by_other_rules(root, &leaves, &ways).unwrap_or_default());
+            self.add_bars_to_choices(root, &mut leaves);
             self.excuse_removals(&mut leaves);
             self.note_further_members(&mut leaves);
         }

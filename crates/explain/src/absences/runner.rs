@@ -312,9 +312,12 @@ impl<'g, 'w> Runner<'g, 'w> {
         }
         self.reconnect();
         let edits = self.edits.take();
-        edits.iter().flatten().for_each(|edit| self.apply(edit));
+        let made = edits.iter().flatten().try_for_each(|edit| {
+            self.apply(edit);
+            if self.is_stepwise() { self.settle() } else { Ok(()) }
+        });
         self.edits = edits;
-        self.settle_edits()
+        made.and_then(|()| self.settle_edits())
     }
 
     fn apply(&mut self, Edit { node, key, to }: &Edit) {

@@ -70,7 +70,7 @@ impl Model<'_> {
         *work_left = work_left.saturating_sub(super::WORK_IN_EDITS - editing);
         self.tables.work_left.set(if editing == 0 { 0 } else { *work_left });
         while self.tables.work_left.get() > 0 {
-            if let Some(node) = self.due.pop_front() {
+            if let Some(node) = self.due.remove(self.order.next_among(self.due.len())) {
                 self.run(node);
             } else if let Some(Reverse((rank, node, key))) = self.turns.pop() {
                 self.take_offer(node, key, rank);
@@ -306,7 +306,11 @@ impl Model<'_> {
         match best.filter(|best| held != Some(best)) {
             None => _ = self.offers.remove(&(node, key.clone())),
             Some(tuple) => {
-                let rank = table.rank_in_a_word(tuple.value());
+                let waiting = || self.offers.get(&(node, key.clone())).map(|it| it.rank);
+                let rank = match self.order.next_turn() {
+                    Some(turn) => waiting().unwrap_or(turn),
+                    None => table.rank_in_a_word(tuple.value()),
+                };
                 let old =
                     self.offers.insert((node, key.clone()), Offer { tuple, rank, is_doubted });
                 if old.is_none_or(|old| old.rank != rank) {

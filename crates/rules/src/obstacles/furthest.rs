@@ -76,7 +76,7 @@ impl Program {
     }
 
     /// What the rules for some tables read, and the rules for those, down to inputs.
-    fn reads_under<'a>(
+    pub(crate) fn reads_under<'a>(
         &'a self,
         tables: impl IntoIterator<Item = &'a Table>,
     ) -> Vec<(Role, &'a Table)> {

@@ -144,6 +144,107 @@ fn a_long_cure_needs_each_of_its_choices() {
     }
 }
 
+/// Asks about a job while one of its workers stands still. Each task reads the two before it.
+fn why_not_done_beside_a_pause(nodes: usize, length: usize, lose_link: bool) -> Answer {
+    let mut stage = Stage::of(nodes, STANDARD, &[]);
+    let tasks = (0..length).map(|task| Vec::from_iter(task.saturating_sub(2)..task)).collect_vec();
+    submit(&mut stage, &tasks, 1);
+    stage.wait(1);
+    stage.nodes[2].conduct = Conduct::Paused(stage.now.plus_ms(2_500));
+    stage.put(1, "finish(j, t0, 1)");
+    if lose_link {
+        stage.cuts.push((2, 0));
+        stage.reset(0, 2);
+        stage.put(0, "place(j, t1, r-2, 2)");
+    }
+    stage.wait(1);
+    let at = stage.now.minus_ms(1);
+    stage.wait(4);
+    let mut question =
+        stage.question(Subject::WhyNot { node: id(0), pattern: stage.pattern("done(j)") });
+    (question.scope.from, question.scope.to) = (at, at);
+    stage.walk(question).1.answer
+}
+
+#[test]
+fn a_worker_that_stands_still_has_only_to_take_its_messages() {
+    for (nodes, length) in [(12, 11), (6, 120)] {
+        let answer = why_not_done_beside_a_pause(nodes, length, false);
+        let edits = cure(&answer);
+        assert_eq!(answer.outcome, Some(Outcome::SentNotReceived));
+        assert_eq!((edits.len(), &*edits[0]), (length, "r-2 receives data(r-1, j, t0, t1)"));
+    }
+}
+
+#[test]
+fn the_cure_of_a_job_keeps_its_tasks() {
+    let edits = cure(&why_not_done_beside_a_pause(6, 8, true));
+    assert!(edits.contains(&"r-0 hears from r-2 again".to_owned()), "{edits:?}");
+    assert!(edits.iter().all(|it| !it.contains("drops") && !it.contains("place")), "{edits:?}");
+}
+
+/// The "3/4 wedgie" of RFC 4264: `r-2` has its route from `r-3` only if the backup through `r-1` comes last.
+#[test]
+fn a_cure_that_works_only_in_some_orders_of_messages_is_left_out() {
+    let rules = "
+    input session(peer: node -> pref: int).
+    input originate(prefix: prefix).
+    message advert(peer: node, prefix: prefix -> path: path).
+    derived route(prefix: prefix -> hop: node, pref: int, path: path) prefer max pref, min len(path).
+    rule own: route(Prefix, me, 1000, [me]) :- originate(Prefix).
+    rule learn: route(Prefix, Peer, Pref, [me] + Path) :- advert(Peer, Prefix, Path), session(Peer, Pref), me not in Path.
+    rule tell: advert(Peer, Prefix, Path) :- route(Prefix, _, _, Path), session(Peer, _), Peer not in Path.";
+    for (pref, has_one_state) in [(100, false), (300, true)] {
+        let writes = format!(
+            "0 session(r-4, 100);0 {ORIGIN};4 session(r-0, 200);4 session(r-3, 100);3 session(r-4, 200);\
+             3 session(r-2, 100);2 session(r-3, {pref});2 session(r-1, 200);1 session(r-2, 100);\
+             1 session(r-0, 50);0 session(r-1, 100);0 -{ORIGIN}"
+        );
+        let stage = played(5, rules, &writes.split(';').collect_vec());
+        let answer = stage.why_not(2, &format!("route({PREFIX}, r-3)"));
+        assert_reason(&answer, Outcome::Withdrawn, &format!("r-0 Retract {ORIGIN}"));
+        assert_eq!(answer.cure.len(), usize::from(has_one_state));
+        assert_eq!(answer.limits.iter().any(|it| it.contains("order")), !has_one_state);
+    }
+}
+
+#[test]
+fn a_change_that_forbids_a_choice_is_named_whatever_else_would_do() {
+    let rules = "
+    input host(host: text -> zone: text).
+    input cordon(host: text).
+    input pod(pod: text).
+    choice bind(pod: text -> host: text).
+    derived placed(zone: text, pod: text).
+    derived load(zone: text -> pods: int).
+    derived least(-> pods: int) prefer min pods.
+    derived fits(pod: text, host: text).
+    derived running(pod: text).
+    rule places: placed(Zone, Pod) :- bind(Pod, Host), pod(Pod), host(Host, Zone).
+    rule loads: load(Zone, Pods) :- host(_, Zone), Pods = count placed(Zone, _).
+    rule lowest: least(Pods) :- load(_, Pods).
+    rule filter: fits(Pod, Host) :- pod(Pod), host(Host, Zone), not cordon(Host), load(Zone, Pods), least(Least), Pods <= Least.
+    allow binding: bind(Pod, Host) :- fits(Pod, Host).
+    rule runs: running(Pod) :- bind(Pod, _).";
+    for (zones, copies) in (3..=5).cartesian_product(1..=2) {
+        let zones = "abcde".chars().take(zones);
+        let mut writes = zones.clone().map(|it| format!("0 host({it}1, {it})")).collect_vec();
+        for (copy, it) in (0..copies).cartesian_product(zones) {
+            writes.extend([format!("0 pod({it}{copy}w)"), format!("0 bind({it}{copy}w, {it}1)")]);
+        }
+        writes.push("0 cordon(c1)".to_owned());
+        for copy in 0..copies {
+            writes.extend([format!("0 -bind(c{copy}w, c1)"), format!("0 -pod(c{copy}w)")]);
+        }
+        writes.push("0 pod(new)".to_owned());
+        let stage = played(1, rules, &writes.iter().map(String::as_str).collect_vec());
+        let answer = stage.why_not(0, "running(new)");
+        let mut cures = [&answer.cure].into_iter().chain(&answer.other_cures);
+        let lifted = "r-0 drops cordon(c1); r-0 puts bind(new, c1)";
+        assert!(cures.any(|it| it.iter().join("; ") == lifted), "{:?}", causes(&answer));
+    }
+}
+
 #[test]
 fn a_task_that_was_never_placed_is_placed_and_finished() {
     let stage = played(3, STANDARD, &["0 task(j, t0)", "0 job(j)"]);

@@ -81,7 +81,7 @@ impl<'w> Runner<'_, 'w> {
     }
 
     /// For each belief that is not what its sender's rules give, the edit that would make it so. A
-    /// sender that cannot say is taken to stand by what was dropped in a reset. Call this before a trial.
+    /// sender that cannot say is taken to stand by what was dropped in a reset.
     pub fn undelivered(&self) -> Vec<Edit> {
         let shown = self.fleet.as_ref().map(|_| self.graph.owners());
         let is_read = |sender| shown.as_ref().is_none_or(|it| it.contains(&sender));

@@ -7,7 +7,7 @@ use foldhash::{HashMap, HashSet};
 use inquest_log::Entry;
 use inquest_lookups::{Premises, SMALL_FLEET, WhyNotFinding, WhyNotQuery};
 use inquest_roster::NodeId;
-use inquest_rules::{Kind, Pattern, Program, Tuple};
+use inquest_rules::{Kind, Order, Pattern, Pin, Program, Tuple};
 use itertools::Itertools;
 
 use super::super::nominees::Link;
@@ -44,6 +44,8 @@ pub(super) struct Testing {
     loaded: HashSet<(NodeId, Pattern)>,
     /// The links that are back in this trial.
     reconnected: Vec<Link>,
+    /// See [`Runner::take_turns`].
+    is_stepwise: bool,
     /// What the rules for the asked tuple take from the log, and not from the model.
     staying: HashMap<Pattern, Tuple>,
 }
@@ -162,6 +164,21 @@ impl<'g, 'w> Runner<'g, 'w> {
         self.settle_edits()
     }
 
+    /// Whether the rules may settle in more than one state, as routes do that go by policy.
+    pub fn may_race(&self) -> bool {
+        self.program().is_recursive(self.cells[0].keys.table()) && !self.has_shortest_paths()
+    }
+
+    /// Later trials have the nodes act in that order, and may settle after each edit.
+    pub fn take_turns(&mut self, order: Order, is_stepwise: bool) {
+        self.model.take_turns(order);
+        self.testing.iter_mut().for_each(|it| it.is_stepwise = is_stepwise);
+    }
+
+    pub(super) fn is_stepwise(&self) -> bool {
+        self.testing.as_ref().is_some_and(|it| it.is_stepwise)
+    }
+
     /// Whether the search can go by the rules alone, as for a job. A further choice then ends nothing.
     pub fn is_plain(&self) -> bool {
         is_plain(self.program(), &self.cells[0].keys)
@@ -171,19 +188,21 @@ impl<'g, 'w> Runner<'g, 'w> {
     /// are taken back one at a time, since a job's cure has too many to run the rest of it for each.
     pub fn needed_in(&mut self, cure: &[Remedy], asked: &Pattern) -> Result<Vec<Remedy>, Stop> {
         self.trial_of(&[], None)?;
-        let before = |it: &Remedy| match it {
-            Remedy::Edit(edit) => Some(Edit {
-                to: self.model.get(edit.node, edit.key.key()).cloned(),
-                ..edit.clone()
-            }),
-            _ => None,
+        let before = |it: &Remedy| {
+            let edit = it.edit()?;
+            Some(Edit { to: self.model.get(edit.node, edit.key.key()).cloned(), ..edit.clone() })
         };
         let undoings = cure.iter().filter_map(|it| Some((it, before(it)?))).collect_vec();
         self.trial_of(cure, None)?;
         let (whole, mut needed, mut choices) =
             (self.model.checkpoint(), Vec::new(), Vec::<&Edit>::new());
         for (remedy, undoing) in undoings.into_iter().rev() {
-            self.apply(&undoing);
+            match remedy {
+                Remedy::Deliver(Edit { node, key, .. }) => {
+                    self.model.pin(*node, key, Some(Pin::Always(undoing.to)));
+                }
+                _ => self.apply(&undoing),
+            }
             self.settle_edits()?;
             let mut work_left = u64::MAX;
             let mut is_forbidden = |it: &&Edit| {

@@ -1,6 +1,7 @@
 //! Looks for a whole cure around each cause that the trials could not confirm. A cause that no cure is
 //! found to need is a bystander.
 
+mod choices;
 mod planner;
 
 use foldhash::HashSet;

@@ -17,6 +17,7 @@ mod causes;
 mod claimed;
 mod holders;
 mod tester;
+mod vetting;
 
 use std::sync::Arc;
 
@@ -30,9 +31,9 @@ use itertools::Itertools;
 
 use self::causes::{Cause, Thing};
 use self::tester::Tester;
+use self::vetting::{DEPENDS_ON_ORDER, Flaw};
 use super::super::Reason;
 use super::super::runner::{Edit, Remedy, Stop};
-use super::values::huge_guess;
 use crate::graph::Graph;
 
 /// Among more causes than this, no cure is sought for one that takes just some of the others.
@@ -68,6 +69,8 @@ struct Cure {
     edits: Vec<(Action, Option<usize>)>,
     /// The causes that it shows.
     shows: Vec<usize>,
+    /// What keeps it out of the answer.
+    flaw: Option<Flaw>,
 }
 
 impl<'w> Graph<'w> {
@@ -96,7 +99,9 @@ impl<'w> Graph<'w> {
         self.note_if_cut_short();
         let Found { causes, cures, is_whole } = found.filter(|_| self.wanted.is_empty())?;
         causes.iter().for_each(|it| self.vertices[it.at].tested |= it.has_passed);
-        self.why_not.tests.cures = cures;
+        let races = cures.iter().any(|it| it.flaw == Some(Flaw::DependsOnOrder));
+        self.trails.limits.extend(races.then(|| DEPENDS_ON_ORDER.to_owned()));
+        self.why_not.tests.cures = cures.into_iter().filter(|it| it.flaw.is_none()).collect();
         self.pass_grounds();
         if is_whole && !self.is_doubted() && !self.is_about_staying() {
             self.go_by_tests(&causes);
@@ -200,11 +205,14 @@ struct Found {
 impl Tester<'_, '_> {
     /// The answer had so many `gaps` before. None while a finding is wanted.
     fn test_all(mut self, gaps: usize) -> Option<Found> {
-        let ended = self.seek_cures().and_then(|()| self.tighten_first());
+        let ended = self.seek_cures();
+        let cures = std::mem::take(&mut self.cures).into_iter().map(|(mut cure, shows)| {
+            let flaw = self.vet(&mut cure);
+            self.describe(&cure, shows, flaw)
+        });
+        let cures = cures.collect();
         self.graph().wanted.is_empty().then_some(())?;
         let is_read = self.graph().gaps[gaps..].iter().all(|it| self.is_cut_off(it.node));
-        let cures = std::mem::take(&mut self.cures);
-        let cures = cures.into_iter().map(|(cure, shows)| self.describe(&cure, shows)).collect();
         // Where the search alone cannot be trusted, causes of which none has passed establish nothing.
         let is_whole =
             ended.is_ok() || self.causes.iter().all(|it| !it.has_passed) && self.needs_trials();
@@ -309,51 +317,6 @@ impl Tester<'_, '_> {
         Ok(())
     }
 
-    /// Trials guess at huge numbers. The cure that is shown gets the least that will do.
-    fn tighten_first(&mut self) -> Result<(), Stop> {
-        let first = self.cures.iter().position_min_by_key(|it| it.1.iter().min());
-        let Some(first) = first else { return Ok(()) };
-        let (mut cure, names) =
-            (self.cures[first].0.clone(), self.graph().cluster.latest_program());
-        for at in 0..cure.len() {
-            let Remedy::Edit(edit @ Edit { to: Some(tuple), .. }) = &cure[at].clone() else {
-                continue;
-            };
-            let mut values = names.values(tuple).into_iter().flatten().collect_vec();
-            let Some((column, mut high)) = values
-                .iter()
-                .enumerate()
-                .rev()
-                .find_map(|(column, it)| Some((column, huge_guess(it)?)))
-            else {
-                continue;
-            };
-            let mut low = 0;
-            while low + 1 < high {
-                let (middle, mut smaller) = (low.midpoint(high), cure.clone());
-                values[column] = Value::Int(middle);
-                smaller[at] = Remedy::Edit(Edit {
-                    to: names.tuple(tuple.table(), &values).ok(),
-                    ..edit.clone()
-                });
-                match self.run(&smaller)?.is_some_and(|it| it == smaller) {
-                    true => (high, cure) = (middle, smaller),
-                    false => low = middle,
-                }
-            }
-        }
-        let shows = |tester: &Self, cure: &[Remedy]| {
-            cure.iter().flat_map(|it| tester.undone_by(it)).collect_vec()
-        };
-        if cure != self.cures[first].0
-            && shows(self, &cure) == shows(self, &self.cures[first].0)
-            && self.pared(cure.clone(), &[])? == cure
-        {
-            self.cures[first].0 = cure;
-        }
-        Ok(())
-    }
-
     fn for_each_left(
         &mut self,
         mut test: impl FnMut(&mut Self, usize) -> Result<(), Stop>,
@@ -433,6 +396,9 @@ impl Tester<'_, '_> {
 
     /// Keeps a cure that needs each of its edits, if it shows a further cause.
     fn note(&mut self, cure: Vec<Remedy>) -> Result<(), Stop> {
+        if cure.iter().any(|it| self.removes_the_goal(it)) {
+            return Ok(());
+        }
         let mut shows = cure.iter().flat_map(|it| self.undone_by(it)).unique().collect_vec();
         shows.retain(|&at| self.causes[at].reason != Reason::Unreachable);
         shows.extend(self.refusals_ended_by(&cure)?);
@@ -443,13 +409,13 @@ impl Tester<'_, '_> {
         Ok(())
     }
 
-    fn describe(&mut self, cure: &[Remedy], shows: Vec<usize>) -> Cure {
+    fn describe(&mut self, cure: &[Remedy], shows: Vec<usize>, flaw: Option<Flaw>) -> Cure {
         let edit = |remedy| {
             let cause = self.undone_by(remedy).find(|it| shows.contains(it));
             (self.action_of(remedy), cause.map(|it| self.causes[it].at))
         };
         let edits = cure.iter().map(edit).collect();
-        Cure { edits, shows: shows.into_iter().map(|it| self.causes[it].at).collect() }
+        Cure { edits, shows: shows.into_iter().map(|it| self.causes[it].at).collect(), flaw }
     }
 
     fn action_of(&mut self, remedy: &Remedy) -> Action {

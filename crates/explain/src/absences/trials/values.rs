@@ -214,8 +214,8 @@ impl<'w> Values<'w> {
 }
 
 /// A number that only stands for "more than enough".
-pub(super) fn huge_guess(value: &Value) -> Option<u64> {
-    NUMBERS.into_iter().find(|&it| it >= 1 << 20 && *value == Value::Int(it))
+pub(super) fn is_huge_guess(value: &Value) -> bool {
+    NUMBERS.into_iter().any(|it| it >= 1 << 20 && *value == Value::Int(it))
 }
 
 fn columns(program: &Program, table: TableId) -> &[Column] {

@@ -14,7 +14,7 @@ use crate::graph::Graph;
 
 /// The test may take one of so many parts of the work that trials may.
 const WORK_SHARE: usize = 2;
-/// In a large fleet, the search for cures that no trial has suggested may take such a part.
+/// In a large fleet and under plain rules, the search for cures that no trial has suggested may take such a part.
 const PLANNING_SHARE: usize = 64;
 /// A longer cure is not run again without each of its edits, if there is a quicker way.
 const FEW_EDITS: usize = 8;
@@ -97,6 +97,24 @@ impl<'g, 'w> Tester<'g, 'w> {
         }
         (matches.is_empty() != is_staying).then_some(())?;
         self.standing = is_staying.then(|| matches.iter().map(Tuple::key_only).collect());
+        let awaited = self.graph().why_not.tests.awaited.iter();
+        self.await_choices(awaited.filter_map(|&it| self.graph().given_keys(it)).collect());
+        let runner = &self.planners[self.current].runner;
+        let choices = self.choices.iter().filter_map(Remedy::edit);
+        let choices = choices.filter_map(|it| Some((it.node, runner.choice_of(it)?))).collect_vec();
+        self.each(|it| it.runner.load_ways(&choices));
+        self.await_deliveries();
+        self.suppose_unheard();
+        for at in 0..self.causes.len() {
+            if self.causes[at].first_remedy.is_none() {
+                self.causes[at].first_remedy = self.remedies_of(at).into_iter().next();
+            }
+        }
+        Some(())
+    }
+
+    /// Returns whether there are further ones. A belief that only allows a choice is read when that choice is awaited.
+    fn await_deliveries(&mut self) -> bool {
         let lagging = self.each(|Planner { runner, .. }| {
             let mut edits = runner.undelivered();
             edits.retain(|it| {
@@ -104,20 +122,15 @@ impl<'g, 'w> Tester<'g, 'w> {
             });
             edits
         });
-        self.deliveries = lagging.into_iter().flatten().map(Remedy::Deliver).collect();
-        self.suppose_unheard();
-        let awaited = self.graph().why_not.tests.awaited.iter();
-        self.await_choices(awaited.filter_map(|&it| self.graph().given_keys(it)).collect());
-        let runner = &self.planners[self.current].runner;
-        let choices = self.choices.iter().filter_map(Remedy::edit);
-        let choices = choices.filter_map(|it| Some((it.node, runner.choice_of(it)?))).collect_vec();
-        self.each(|it| it.runner.load_ways(&choices));
-        for at in 0..self.causes.len() {
-            if self.causes[at].first_remedy.is_none() {
-                self.causes[at].first_remedy = self.remedies_of(at).into_iter().next();
-            }
-        }
-        Some(())
+        let count = self.deliveries.len();
+        self.add_deliveries(lagging.into_iter().flatten().collect());
+        self.deliveries.len() > count
+    }
+
+    fn add_deliveries(&mut self, more: Vec<Edit>) {
+        let all = self.deliveries.drain(..).chain(more.into_iter().map(Remedy::Deliver));
+        self.deliveries =
+            all.unique_by(|it| it.edit().map(|it| (it.node, it.key.clone()))).collect_vec();
     }
 
     /// A sender that cannot say is taken to send what is lacking, once its link is back.
@@ -137,11 +150,8 @@ impl<'g, 'w> Tester<'g, 'w> {
             _ => None,
         });
         let values = &self.planners[self.current].values;
-        let supposed =
-            lacking.filter_map(|(node, it)| values.fills(node, it).next()).map(Remedy::Deliver);
-        let all = self.deliveries.iter().cloned().chain(supposed);
-        self.deliveries =
-            all.unique_by(|it| it.edit().map(|it| (it.node, it.key.clone()))).collect();
+        let supposed = lacking.filter_map(|(node, it)| values.fills(node, it).next());
+        self.add_deliveries(supposed.collect());
     }
 
     /// Of one key's, those that name their values come first.
@@ -300,7 +310,7 @@ impl<'g, 'w> Tester<'g, 'w> {
                 && let Some(cure) = self.run(&all)?
             {
                 return Ok(Some(cure));
-            } else if is_first || self.await_vacancies(&all)? {
+            } else if is_first || self.await_vacancies(&all)? || self.await_deliveries() {
                 continue;
             }
             let severed = self.planners.iter().flat_map(|it| it.runner.severed()).unique();
@@ -406,9 +416,11 @@ impl<'g, 'w> Tester<'g, 'w> {
         Ok(refused.into_iter().map(|it| it.0).collect())
     }
 
-    /// The work at which a search for cures that nothing suggests ends. A large fleet has ever more ways to try.
+    /// The work at which a search for cures that nothing suggests ends. A large fleet has ever more ways to try,
+    /// and under plain rules the search has met every obstacle already.
     pub fn most_for_guessing(&self) -> usize {
-        let share = if self.has_all_inputs() { 1 } else { PLANNING_SHARE };
+        let is_plain = self.planners[self.current].runner.is_plain();
+        let share = if self.has_all_inputs() && !is_plain { 1 } else { PLANNING_SHARE };
         let most = self.graph().verifier.max_tried / share;
         self.work() + most
     }
