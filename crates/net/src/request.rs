@@ -122,8 +122,8 @@ pub enum Request {
     Holes(Box<inquest_check::Row>),
     /// The keys of its own log that another branch may have written last. Gives [`Response::Conflicts`].
     Conflicts,
-    /// Gives [`Response::NotaryFault`].
-    NotaryFault,
+    /// Gives [`Response::Trouble`].
+    Trouble,
     /// Gives [`Response::Mark`].
     Mark,
     /// Pages of the log of the fleet's notes, which a notary has. Gives [`Response::FleetNotes`].
@@ -176,7 +176,7 @@ impl Request {
             | Self::EarlierRows(_)
             | Self::Holes(_)
             | Self::Conflicts
-            | Self::NotaryFault
+            | Self::Trouble
             | Self::Mark
             | Self::Archive
             | Self::Retrieve(_)
@@ -259,8 +259,8 @@ pub enum Response {
     /// None while the node is still searching, or if it does not keep the log.
     Holes(Option<Vec<inquest_check::seal::SealedLoss>>),
     Conflicts(Conflicts),
-    /// Why the node's notary cannot vote although it has not halted, if that is so.
-    NotaryFault(Option<String>),
+    /// What is amiss although the node records: its notary cannot save its votes, or writes are still coming back.
+    Trouble(Option<String>),
     /// None unless the node's disk has been empty or restored.
     Mark(Option<Mark>),
     FleetNotes(#[serde(with = "inquest_log::parcel")] Vec<Packed>),

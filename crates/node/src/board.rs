@@ -102,7 +102,7 @@ impl Board {
             Some(format!("it records, but needs {awaited}"))
         };
         let trouble = self.obstacle().or_else(|| self.abstention()).or_else(upgrade).or_else(stall);
-        trouble.or_else(unconfirmed).or_else(|| {
+        trouble.or_else(unconfirmed).or_else(|| self.late_writes()).or_else(|| {
             let is_judged = self.keeping.lock().roster_version >= cluster.roster().version;
             match self.refilling.lock().as_deref().filter(|_| is_judged) {
                 None => Some("it is checking its copies".into()),
@@ -117,6 +117,11 @@ impl Board {
                 }
             }
         })
+    }
+
+    /// What it is at, while it may lack writes that a keeper has shown.
+    pub fn late_writes(&self) -> Option<String> {
+        self.status.borrow().late_writes.clone()
     }
 
     /// Whether the status is too old to be believed.

@@ -88,6 +88,9 @@ pub struct Status {
     /// It records, but a damaged or oversize block keeps witnesses from taking its log.
     #[serde(skip)]
     pub needs_operator: bool,
+    /// It records, but may lack writes that a keeper has shown, and says what it is at.
+    #[serde(skip)]
+    pub late_writes: Option<String>,
     /// It records, but its row in the seal ends seconds before the horizon.
     #[serde(skip)]
     pub is_overdue: bool,

@@ -173,7 +173,7 @@ impl Asker {
             .iter()
             .filter_map(|(&node, it)| {
                 let obstacle = it.obstacle.as_ref().filter(|_| is_overdue(node));
-                Some((roster.name(node), obstacle.or(it.notary_fault.as_ref())?.clone()))
+                Some((roster.name(node), obstacle.or(it.trouble.as_ref())?.clone()))
             })
             .collect();
         let ((unserved, later), seal) = match sealed {

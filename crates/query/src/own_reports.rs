@@ -30,8 +30,8 @@ pub(crate) struct OwnReport {
     pub sealing: Sealing,
     /// Why it is not recording.
     pub obstacle: Option<String>,
-    /// Why it cannot vote, if it is a notary.
-    pub notary_fault: Option<String>,
+    /// See [`Response::Trouble`].
+    pub trouble: Option<String>,
     pub archive: ArchiveReport,
 }
 
@@ -92,11 +92,11 @@ impl Asker {
     async fn own_report(&self, node: NodeId) -> Option<(NodeId, OwnReport)> {
         let asked = Time::now();
         let status = async { (self.client().call(node, &Request::Status).await, Time::now()) };
-        let ((status, replied), sealing, obstacle, notary_fault, archive) = tokio::join!(
+        let ((status, replied), sealing, obstacle, trouble, archive) = tokio::join!(
             status,
             brief_sealing_at(self.client(), node),
             self.obstacle(node),
-            self.notary_fault(node),
+            self.trouble(node),
             self.archive_report(node)
         );
         let Ok(Response::Status(status)) = status else { return None };
@@ -110,7 +110,7 @@ impl Asker {
                 whole_copies,
                 sealing: sealing.unwrap_or_default(),
                 obstacle,
-                notary_fault,
+                trouble,
                 archive: archive.unwrap_or_default(),
             },
         ))
@@ -122,12 +122,9 @@ impl Asker {
         Some(brief(&why))
     }
 
-    async fn notary_fault(&self, node: NodeId) -> Option<String> {
-        if !self.cluster().rosters().duties().is_notary(node) {
-            return None;
-        }
-        let reply = self.client().call(node, &Request::NotaryFault).await;
-        let Ok(Response::NotaryFault(why)) = reply else { return None };
+    async fn trouble(&self, node: NodeId) -> Option<String> {
+        let reply = self.client().call(node, &Request::Trouble).await;
+        let Ok(Response::Trouble(why)) = reply else { return None };
         Some(brief(&why?))
     }
 

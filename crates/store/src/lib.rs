@@ -13,6 +13,7 @@ mod folder;
 mod journal;
 mod log;
 mod memory;
+mod scratch;
 mod segment;
 mod shelf;
 
@@ -24,5 +25,6 @@ pub use folder::Folder;
 pub use journal::Journal;
 pub use log::{Archived, LogStore, Receipt, Slots};
 pub use memory::{DiskFault, MemoryDisk};
+pub use scratch::Scratch;
 pub use segment::SEGMENT_BLOCKS;
 pub use shelf::Shelf;

@@ -25,6 +25,7 @@ pub(super) struct Host {
     pub cluster: Arc<Cluster>,
     pub snapshot_floor: Option<u64>,
     pub reserve_bytes: usize,
+    pub late_writes: usize,
     pub disk: MemoryDisk,
     pub backup: Option<MemoryDisk>,
     /// The wall clock's error.
@@ -74,6 +75,7 @@ impl Host {
             cluster: cluster.clone(),
             snapshot_floor: None,
             reserve_bytes: Tuning::default().reserve_bytes,
+            late_writes: 2,
             disk: MemoryDisk::new(disk_seed),
             backup: None,
             skew_ms: 0,
@@ -114,6 +116,7 @@ impl Host {
         let tuning = Tuning {
             snapshot_floor: self.snapshot_floor,
             reserve_bytes: self.reserve_bytes,
+            late_writes: self.late_writes,
             ..Tuning::default()
         };
         let began = shifted(self.booted, self.skew_ms + self.shared_skew_ms);

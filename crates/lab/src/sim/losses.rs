@@ -12,6 +12,7 @@ mod doubts;
 mod fleet_notes;
 mod histories;
 mod holes;
+mod late_writes;
 mod left_branches;
 mod mixes;
 mod notaries;

@@ -72,7 +72,7 @@ impl Life {
         let [(ticks, journal), (_, spare)] = both;
         let records = ticks.iter().map_while(|tick| decode_records(tick).ok()).flatten().collect();
         let rosters = identity.cluster.rosters().clone();
-        let salvage = Salvage::new(rosters.clone(), store.clone(), identity.tuning.aside);
+        let salvage = Salvage::new(rosters.clone(), store.clone(), data, &identity.tuning)?;
         let mut replicator = Replicator::new(rosters.clone(), store.clone(), resume, now.steady);
         replicator.reset_reserve(identity.tuning.reserve_bytes);
         let (signer, outbox) = (identity.signer.clone(), Outbox::new());
@@ -157,8 +157,9 @@ impl Life {
 
     pub fn tick(&mut self, now: Moment, out: &mut Vec<Output>) -> io::Result<()> {
         self.keeper.now = now.steady;
+        let recorder = (&mut self.recorder, self.keeper.replicator.saved().map_or(0, |it| it.end));
         if let Some(span) =
-            self.salvage.tick(now, &mut self.recorder, &self.losses.all(), &mut self.keeper.outbox)
+            self.salvage.tick(now, recorder, &self.losses.all(), &mut self.keeper.outbox)?
         {
             self.losses.add(lost_writes(span))?;
         }
@@ -263,6 +264,11 @@ impl Life {
             tracing::warn!(who, why, from = %loss.from, until = %loss.until, "an operator has accepted the loss of old blocks");
             self.losses.add(loss)?;
         }
+        if let Some(awaited) = self.salvage.awaited() {
+            let Author { who, why } = operator;
+            tracing::warn!(who, why, awaited, "an operator has accepted a loss");
+            self.salvage.give_up()?;
+        }
         Ok(())
     }
 
@@ -290,6 +296,11 @@ impl Life {
                 status.waiting_for.get_or_insert(awaited);
             }
             (None, None) => status.holders = self.keeper.replicator.whole_copies(),
+        }
+        status.late_writes = self.salvage.progress();
+        if let Some(awaited) = self.salvage.awaited() {
+            status.waiting_for.get_or_insert(awaited);
+            status.awaits_lost_data |= self.unannounced == 0;
         }
         if self.unannounced > 0 {
             let needs_seal = copied.is_some() || self.unannounced == UNCLOSED;

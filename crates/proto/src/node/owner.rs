@@ -388,6 +388,7 @@ impl Owner {
 
     /// Comes before any head is reported, which the reporter then holds back until the row shows them.
     fn admit_losses(&mut self, now: Now, out: &mut Vec<Output>) -> io::Result<()> {
+        let clock = self.moment(now).clock;
         let Stage::Writing(life) = &mut self.stage else { return Ok(()) };
         for &span in &self.rolled_back {
             life.losses.add(lost_writes(span))?;
@@ -396,6 +397,9 @@ impl Owner {
         for (loss, evidence) in life.losses.unreported(&life.keeper.signer) {
             self.reporter.admit(now.steady, loss, &mut self.reporter_outputs);
             out.push(Output::Evidence(Box::new(evidence)));
+        }
+        if let Some(span) = life.salvage.gap(clock) {
+            self.reporter.admit(now.steady, lost_writes(span), &mut self.reporter_outputs);
         }
         Ok(())
     }

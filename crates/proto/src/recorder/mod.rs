@@ -109,6 +109,8 @@ pub struct Tuning {
     pub state_limit: Option<usize>,
     /// What a block may take, packed.
     pub block_bytes: usize,
+    /// How many of the writes that come back late it keeps in memory at a time. The others wait on disk.
+    pub late_writes: usize,
     /// How long a fleet that starts cold listens for nodes that its roster lacks.
     pub listen_ms: u64,
 }
@@ -126,6 +128,7 @@ impl Default for Tuning {
             state_bytes: 1 << 31,
             state_limit: None,
             block_bytes: MAX_PACKED_BYTES,
+            late_writes: 1 << 18,
             listen_ms: 0,
         }
     }

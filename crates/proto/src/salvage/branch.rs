@@ -5,17 +5,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
+use std::sync::Arc;
 
 use inquest_check::LostSpan;
 use inquest_log::{Head, Key, Log, Origin};
 use inquest_roster::{Hash, Incarnation, NodeId, Position, Rosters, Signed, Standing, Time};
 use inquest_rules::Tuple;
 use inquest_store::{LogStore, SignedBlock};
+use itertools::Itertools;
 
-use super::damaged::{sound_writes, was_dropped};
+use super::damaged::sound_writes;
 use super::order::{Lineages, last_heads};
 use super::remnants::standing_in;
-use super::stranded::{Kind, LastWrites, Stranded, writes_in};
+use super::runs::{Stream, Workspace};
+use super::stranded::{Kind, ManyLastWrites, Stranded, writes_in};
 use super::verdict::writer;
 use crate::copies::branches::is_noted;
 use crate::copies::{CopyMessage, Fetch, Outbox, leads_to};
@@ -23,8 +26,6 @@ use crate::copies::{CopyMessage, Fetch, Outbox, leads_to};
 /// A question is repeated after this long, and then after twice as long each time.
 const FETCH_TIMEOUT_MS: u64 = 1_000;
 const MAX_TIMEOUTS: u32 = 6;
-/// A branch with more keys than this is restored in parts.
-const MAX_KEYS: usize = 1 << 18;
 
 pub(super) struct Branch {
     pub end: Head,
@@ -49,14 +50,14 @@ pub(super) struct Branch {
     bridge: Option<Bridge>,
     /// Its keeper has no earlier block of it.
     is_broken: bool,
-    is_full: bool,
     /// The store lacks the block that would tell whether this is the fork, as it does for a while
     /// after a lost disk. The keeper will show the branch again.
     is_premature: bool,
+    /// Of the blocks that were read since the last hole.
     pub roots: Vec<Hash>,
     /// Of the blocks that were read, the latest first.
     incarnations: Vec<Incarnation>,
-    writes: LastWrites,
+    writes: ManyLastWrites,
     next_ask: Time,
     timeouts: u32,
 }
@@ -77,10 +78,13 @@ pub(super) struct Fork {
 }
 
 /// What the node knows of its own log.
-pub(super) struct Own<'a> {
-    pub rosters: &'a Rosters,
-    pub store: &'a LogStore,
-    pub settled: &'a BTreeMap<Hash, Head>,
+#[derive(Clone)]
+pub(super) struct Own {
+    pub rosters: Rosters,
+    pub store: LogStore,
+    /// The root of each abandoned block that has been dealt with, and the head where its branch began.
+    pub settled: Arc<BTreeMap<Hash, Head>>,
+    pub workspace: Workspace,
 }
 
 /// None while the store lacks the block that would tell.
@@ -117,7 +121,7 @@ pub(super) fn was_quarantined(rosters: &Rosters, head: &Signed<Head>) -> bool {
 
 impl Branch {
     /// `end` must be genuine if it `is_linked`.
-    pub fn new(end: Head, is_linked: bool, now: Time) -> Self {
+    pub fn new(end: Head, is_linked: bool, own: &Own) -> Self {
         Self {
             end,
             wanted: end,
@@ -130,23 +134,22 @@ impl Branch {
             lowest: None,
             bridge: None,
             is_broken: false,
-            is_full: false,
             is_premature: false,
             roots: Vec::new(),
             incarnations: Vec::new(),
-            writes: LastWrites::default(),
-            next_ask: now,
+            writes: ManyLastWrites::new(own.workspace.clone()),
+            next_ask: Time(0),
             timeouts: 0,
         }
     }
 
     /// `end` is the head that the block of an accepted loss follows.
-    pub fn of_lost_log(end: Head, now: Time) -> Self {
-        Self { is_lost_log: true, ..Self::new(end, true, now) }
+    pub fn of_lost_log(end: Head, own: &Own) -> Self {
+        Self { is_lost_log: true, ..Self::new(end, true, own) }
     }
 
-    pub fn regathered(end: Head, now: Time) -> Self {
-        Self { is_regathered: true, ..Self::of_lost_log(end, now) }
+    pub fn regathered(end: Head, own: &Own) -> Self {
+        Self { is_regathered: true, ..Self::of_lost_log(end, own) }
     }
 
     /// Finds the fork, and notes which incarnations have gone on from which.
@@ -198,39 +201,28 @@ impl Branch {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.fork.is_some() || self.is_broken || self.is_full
+        self.fork.is_some() || self.is_broken
     }
 
-    /// The part that there was no room for.
-    pub fn rest(self, now: Time) -> Option<Self> {
-        // The drops are given with the first part.
-        let bridge = self.bridge.map(|it| Bridge { keys: None, ..it });
-        let (roots, writes, lowest) = Default::default();
-        let rest = Self { bridge, roots, writes, lowest, is_full: false, next_ask: now, ..self };
-        self.is_full.then_some(rest)
+    /// Whether its keeper has given any of it.
+    pub fn has_begun(&self) -> bool {
+        !self.incarnations.is_empty() && !self.is_premature
     }
 
-    /// The latest first. `given` are the inputs and choices that the node has now.
+    /// The last write of each key, in the order of the keys. `given` are the inputs and choices that the node has now.
     pub fn take_writes(
         &mut self,
-        Fork { shared, .. }: &Fork,
-        own: &Own,
+        &Fork { shared, .. }: &Fork,
         given: impl FnOnce() -> Vec<Tuple>,
-    ) -> Vec<Stranded> {
-        self.place_lowest(None, own);
+    ) -> Stream<Stranded> {
         if let Some(Bridge { end, keys: Some(keys) }) = &self.bridge {
             let absent = given().into_iter().filter(|it| !keys.contains(it.key()));
             let absent = absent.map(|it| Stranded::absent(it, shared.closed.plus_ms(1), *end));
             self.writes.add_earlier(absent.collect());
         }
-        let mut writes = std::mem::take(&mut self.writes).in_order();
-        writes
-            .retain(|it| self.is_lost_log || it.kind == Kind::Absent || it.position >= shared.end);
-        let pages = own.store.in_passing();
-        let log = Log::new(&self.end, &pages);
-        writes.retain(|it| !(Some(it.position) < self.hole_end && was_dropped(it, &log)));
-        writes.reverse();
-        writes
+        let first = if self.is_lost_log { 0 } else { shared.end };
+        let is_own = move |it: &Stranded| it.kind == Kind::Absent || it.logged_at >= first;
+        Box::new(self.writes.take().filter_ok(is_own))
     }
 
     /// False once the keeper has been silent for too long, or the branch has come too soon.
@@ -248,18 +240,26 @@ impl Branch {
         self.timeouts <= MAX_TIMEOUTS
     }
 
-    pub fn fetched(&mut self, now: Time, fetch: Fetch, blocks: Vec<SignedBlock>, own: &Own) {
-        let owner = own.store.owner();
-        if self.is_ready() || self.is_premature || (fetch.owner, fetch.head) != (owner, self.wanted)
-        {
-            return;
+    pub fn awaits(&self, fetch: &Fetch, owner: NodeId) -> bool {
+        !self.is_ready() && !self.is_premature && (fetch.owner, fetch.head) == (owner, self.wanted)
+    }
+
+    /// Takes the reply that it [awaits](Self::awaits). That may be long work.
+    pub fn fetched(&mut self, fetch: Fetch, blocks: Vec<SignedBlock>, own: &Own) {
+        (self.next_ask, self.timeouts) = (Time(0), 0);
+        self.read(fetch, blocks, own);
+        if self.is_ready() {
+            self.place_lowest(None, own);
         }
-        (self.next_ask, self.timeouts) = (now, 0);
+    }
+
+    fn read(&mut self, fetch: Fetch, blocks: Vec<SignedBlock>, own: &Own) {
+        let owner = own.store.owner();
         if blocks.first().is_none_or(|first| first.head().root != fetch.head.root) {
             return self.cross_hole(&blocks, own);
         }
-        for (block, mut writes) in fetch.verified(own.rosters, blocks, writes_in) {
-            if !self.is_linked && !is_genuine(own.rosters, owner, &block.label.head) {
+        for (block, mut writes) in fetch.verified(&own.rosters, blocks, writes_in) {
+            if !self.is_linked && !is_genuine(&own.rosters, owner, &block.label.head) {
                 break;
             }
             let info = block.outline();
@@ -279,13 +279,12 @@ impl Branch {
                     self.fork = Some(self.end);
                 }
             } else {
-                let Some(goes_on) = is_abandoned(own.store, &self.wanted) else {
+                let Some(goes_on) = is_abandoned(&own.store, &self.wanted) else {
                     return self.is_premature = true;
                 };
                 let joined = (!goes_on).then_some(self.wanted);
                 self.fork = own.settled.get(&self.wanted.root).copied().or(joined);
             }
-            self.is_full = self.writes.count() >= MAX_KEYS;
             if self.is_ready() {
                 return;
             }
@@ -299,13 +298,14 @@ impl Branch {
     fn cross_hole(&mut self, shown: &[SignedBlock], own: &Own) {
         self.take_snapshot(own);
         self.hole_end.get_or_insert(self.wanted.end);
+        self.roots.clear();
         let is_next = |block: &&SignedBlock| {
             let head = block.head();
             head.blocks < self.wanted.blocks
                 && head.closed <= self.wanted.closed
                 && (leads_to(head, &self.end, &block.page_set())
-                    || is_genuine(own.rosters, own.store.owner(), &block.label.head))
-                && (self.is_regathered || is_abandoned(own.store, head) == Some(true))
+                    || is_genuine(&own.rosters, own.store.owner(), &block.label.head))
+                && (self.is_regathered || is_abandoned(&own.store, head) == Some(true))
         };
         // Another keeper may have given the hole's writes when the loss was accepted.
         let may_cross = self.is_regathered || !self.is_lost_log;
@@ -346,7 +346,7 @@ impl Branch {
         let Some((SignedBlock { label, .. }, writes)) = &mut self.lowest else { return };
         let previous = below.filter(|it| it.body == label.previous).cloned();
         let previous = previous.or_else(|| Some(own.store.label_of(&label.previous)?.head));
-        let writer = writer(&label.head, previous.as_ref(), own.rosters);
+        let writer = writer(&label.head, previous.as_ref(), &own.rosters);
         writes.iter_mut().for_each(|write| write.place(writer));
         self.writes.add_earlier(std::mem::take(writes));
     }
@@ -356,7 +356,7 @@ impl Branch {
         self.place_lowest(None, own);
         let Some(block) = self.snapshot.take().filter(|_| self.bridge.is_none()) else { return };
         let Some(mut writes) = standing_in(&block, None) else { return };
-        let end = writer(&block.label.head, None, own.rosters);
+        let end = writer(&block.label.head, None, &own.rosters);
         writes.iter_mut().for_each(|write| write.place(end));
         let has_all = !self.is_lost_log && block.outline().is_some_and(|it| it.origin == 0);
         let keys = has_all.then(|| writes.iter().map(|it| it.tuple.key().into()).collect());

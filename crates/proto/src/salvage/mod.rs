@@ -15,52 +15,60 @@
 mod branch;
 mod damaged;
 mod gathering;
+mod giving;
+mod job;
 mod lost_log;
 mod order;
 mod remnants;
+mod runs;
 mod sound_pages;
 mod stranded;
+mod unfinished;
 mod verdict;
 
 use std::collections::BTreeMap;
-use std::sync::mpsc::{Receiver, TryRecvError, channel};
+use std::io;
+use std::sync::Arc;
 
 use inquest_check::LostSpan;
 use inquest_check::seal::SealedLoss;
-use inquest_log::{Head, Read};
+use inquest_log::Head;
 use inquest_roster::{Hash, NodeId, Position, Rosters, Signed, Signer, Time};
-use inquest_store::LogStore;
+use inquest_store::{Folder, LogStore, SignedBlock};
 
-use crate::Aside;
-use crate::copies::{CopyMessage, Outbox};
+use crate::copies::{CopyMessage, Fetch, Outbox};
 use crate::recorder::{Moment, Recorder};
-use branch::{Branch, Fork, was_quarantined};
+use crate::{Aside, Tuning};
+use branch::{Branch, Own, was_quarantined};
 pub use gathering::FormerKeys;
 pub(crate) use gathering::Gathering;
+use giving::Giving;
+use job::Job;
 use lost_log::LostLog;
 use order::Lineages;
 pub(crate) use remnants::{Remains, carry_past_oversize};
+use runs::Workspace;
 pub(crate) use stranded::{Stranded, unmarked};
-use verdict::{Verdict, Verdicts};
+use unfinished::{Begun, Unfinished};
+use verdict::Judge;
 
-/// How many writes are given in one tick.
-const WRITES_PER_TICK: usize = 64;
+/// How often to look whether work on another thread is done, or the recorder has room again.
 const POLL_MS: u64 = 20;
 /// How many branches with a missing block are taken from one keeper in one incarnation.
 const MAX_BROKEN: usize = 64;
 
 /// For one incarnation, once it is recording.
 pub(crate) struct Salvage {
-    rosters: Rosters,
-    store: LogStore,
+    own: Own,
     aside: Aside,
     /// Only a branch that ends at one of these times is taken.
     spans: Vec<LostSpan>,
     /// At most one from each keeper, so that a slow one holds up only its own.
-    branches: BTreeMap<NodeId, Branch>,
-    restoring: Option<Restoring>,
-    /// The root of each abandoned block that has been dealt with, and the head where its branch began.
-    settled: BTreeMap<Hash, Head>,
+    branches: BTreeMap<NodeId, Job<Branch>>,
+    giving: Option<Giving>,
+    unfinished: Unfinished,
+    /// The end of the last branch that has to be tried again, its keeper, and why.
+    obstacle: Option<(Head, NodeId, String)>,
     /// The heads that each keeper has shown, and could not give back to the log.
     broken: BTreeMap<NodeId, Vec<Hash>>,
     lineages: Lineages,
@@ -68,37 +76,26 @@ pub(crate) struct Salvage {
     next_poll: Time,
 }
 
-struct Restoring {
-    keeper: NodeId,
-    branch: Branch,
-    fork: Fork,
-    /// The latest first.
-    writes: Vec<Stranded>,
-    /// The recorder knows which keys have been written from here on.
-    traced_from: Position,
-    /// Begun once the stored blocks have reached that far.
-    judging: Option<Receiver<Verdicts>>,
-    /// One for each of the `writes`, once that is done.
-    verdicts: Vec<Read<Verdict>>,
-    restored: usize,
-    conflicts: usize,
-}
-
 impl Salvage {
-    pub fn new(rosters: Rosters, store: LogStore, aside: Aside) -> Self {
-        Self {
+    /// `data` is the node's folder, and `store` its own log.
+    pub fn new(rosters: Rosters, store: LogStore, data: &Folder, tuning: &Tuning) -> io::Result<Self> {
+        let workspace = Workspace { folder: data.clone(), max_writes: tuning.late_writes };
+        let mut unfinished = Unfinished::load(data)?;
+        // A recovery may have gone on from it since.
+        unfinished.remove(|it| !it.is_lost_log && store.has(&it.end))?;
+        Ok(Self {
             spans: doubts(&rosters, store.owner()).collect(),
-            rosters,
-            store,
-            aside,
+            own: Own { rosters, store, settled: Arc::default(), workspace },
+            aside: tuning.aside,
             branches: BTreeMap::new(),
-            restoring: None,
-            settled: BTreeMap::new(),
+            giving: None,
+            unfinished,
+            obstacle: None,
             broken: BTreeMap::new(),
             lineages: Lineages::default(),
             lost_log: LostLog::default(),
             next_poll: Time(0),
-        }
+        })
     }
 
     /// The notaries have lost seals of this time, and the log has no block of it.
@@ -111,28 +108,60 @@ impl Salvage {
     }
 
     pub fn set_rosters(&mut self, rosters: Rosters) {
-        doubts(&rosters, self.store.owner()).for_each(|span| self.allow(span));
-        (self.rosters, self.lost_log.unlisted) = (rosters, None);
+        doubts(&rosters, self.own.store.owner()).for_each(|span| self.allow(span));
+        (self.own.rosters, self.lost_log.unlisted) = (rosters, None);
     }
 
     /// Who has a part of a lost log that nobody copies, since the roster does not list it.
     pub fn keeper_of_unlisted_part(&self) -> Option<String> {
-        self.lost_log.unlisted.map(|keeper| self.rosters.latest().name(keeper))
+        self.lost_log.unlisted.map(|keeper| self.name(keeper))
+    }
+
+    /// What the node is at, while it may lack writes that a keeper has shown.
+    pub fn progress(&self) -> Option<String> {
+        if let Some(keeper) = self.keeper_at_work() {
+            return Some(format!("it is taking back writes that {} has kept", self.name(keeper)));
+        }
+        let in_gap = || "it has just taken back writes, and answers about now are still partial";
+        self.awaited()
+            .map(|it| format!("it is waiting for {it}"))
+            .or_else(|| self.unfinished.is_in_gap().then(in_gap).map(Into::into))
+    }
+
+    /// The writes that it knows of and cannot get just now. An operator may [give them up](Self::give_up).
+    pub fn awaited(&self) -> Option<String> {
+        let obstacle = self.obstacle.as_ref().map(|(_, keeper, why)| (*keeper, format!(": {why}")));
+        let (keeper, why) = obstacle.or_else(|| Some((self.unfinished.keeper()?, String::new())))?;
+        let awaited = format!("the rest of the writes that {} has kept{why}", self.name(keeper));
+        self.keeper_at_work().is_none().then_some(awaited)
+    }
+
+    /// They still come back if a keeper shows them again.
+    pub fn give_up(&mut self) -> io::Result<()> {
+        self.obstacle = None;
+        self.unfinished.remove(|_| true)
+    }
+
+    /// The span to admit before a head of `now` is reported, while a branch is back only in part.
+    pub fn gap(&mut self, now: Time) -> Option<LostSpan> {
+        let given = self.giving.iter().find(|it| it.given_until().is_some() && it.obstacle.is_none());
+        self.unfinished.gap(now, given.map(|it| it.branch.end))
     }
 
     pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage, signer: &Signer) {
+        let Own { rosters, store, .. } = &self.own;
         match message {
             CopyMessage::Stray(head)
                 if self.is_news(from, &head, signer) && self.is_genuine(from, &head) =>
             {
-                self.branches.insert(from, Branch::new(head.body, self.was_own(from, &head), now));
+                let branch = Branch::new(head.body, self.was_own(from, &head), &self.own);
+                self.branches.insert(from, Job::Here(branch));
             }
             CopyMessage::Stray(head) => {
-                let is_genuine = || branch::is_genuine(&self.rosters, self.store.owner(), &head);
-                self.lost_log.shown(from, &head, is_genuine, &self.store, &self.rosters)
+                let is_genuine = || branch::is_genuine(rosters, store.owner(), &head);
+                self.lost_log.shown(from, &head, is_genuine, store, rosters)
             }
             CopyMessage::SealedStray(excerpt) => {
-                let Self { rosters, store, .. } = self;
                 let is_vouched =
                     || excerpt.has_correct_signer(rosters) && excerpt.verify(rosters).is_ok();
                 if let Some(row) = excerpt.row.as_ref().filter(|it| it.head.signer == store.owner())
@@ -140,191 +169,155 @@ impl Salvage {
                     self.lost_log.shown(from, &row.head, is_vouched, store, rosters);
                 }
             }
-            CopyMessage::Fetched(fetch, blocks) => {
-                let given = blocks.first().map(|block| *block.head());
-                if let Some(end) = given.filter(|&it| Some(it) == self.lost_log.end)
-                    && self.may_read(from, &end)
-                {
-                    self.branches.insert(from, Branch::of_lost_log(end, now));
-                }
-                let Self { rosters, store, settled, .. } = self;
-                if let Some(branch) = self.branches.get_mut(&from) {
-                    let own = branch::Own { rosters, store, settled };
-                    branch.fetched(now, fetch, blocks, &own);
-                }
-            }
+            CopyMessage::Fetched(fetch, blocks) => self.fetched(from, fetch, blocks),
             _ => return,
         }
         self.next_poll = self.next_poll.min(now);
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        (self.restoring.is_some() || !self.branches.is_empty()).then_some(self.next_poll)
+        (self.giving.is_some() || !self.branches.is_empty()).then_some(self.next_poll)
     }
 
     /// Gives the span in which the node has lacked writes, with the first and the last that it restores
-    /// of a branch. The caller saves that before the writes are durable.
-    #[must_use]
+    /// of a branch. The caller saves that before the writes are durable. The log is `confirmed` up to that position.
     pub fn tick(
         &mut self,
         now: Moment,
-        recorder: &mut Recorder,
+        (recorder, confirmed): (&mut Recorder, Position),
         losses: &[SealedLoss],
         out: &mut Outbox,
-    ) -> Option<LostSpan> {
-        self.lost_log.ask(now.steady, &recorder.head(), (&self.store, &self.rosters), losses, out);
-        let owner = self.store.owner();
+    ) -> io::Result<Option<LostSpan>> {
+        let Own { rosters, store, .. } = &self.own;
+        self.lost_log.ask(now.steady, &recorder.head(), (store, rosters), losses, out);
+        let owner = store.owner();
         if self.is_free(owner)
-            && let Some(end) = self.lost_log.has_gained(&self.store, losses)
+            && let Some(end) = self.lost_log.has_gained(store, losses)
         {
-            self.branches.insert(owner, Branch::regathered(end, now.steady));
+            self.branches.insert(owner, Job::Here(Branch::regathered(end, &self.own)));
         }
-        self.next_deadline().filter(|&due| due <= now.steady)?;
+        if self.next_deadline().is_none_or(|due| now.steady < due) {
+            return Ok(None);
+        }
         self.next_poll = now.steady.plus_ms(POLL_MS);
-        self.branches.retain(|&keeper, branch| branch.ask(now.steady, (keeper, owner), out));
-        if self.restoring.is_none() {
-            self.begin_restoring(recorder);
+        let settled = &self.own.settled;
+        self.branches.retain(|&keeper, job| {
+            job.here().is_none_or(|branch| {
+                !settled.contains_key(&branch.end.root)
+                    && branch.ask(now.steady, (keeper, owner), out)
+            })
+        });
+        if self.giving.is_none() {
+            self.begin_giving(recorder);
         }
-        let mut work = self.restoring.take()?;
-        let had_begun = work.restored > 0;
-        let outcome = self.restore_some(now, &mut work, recorder);
-        let from = work.branch.start(&work.fork, &self.spans);
-        let until = now.clock.max(work.branch.end.closed);
-        let span = (work.restored > 0).then_some(LostSpan { from, until });
-        match outcome {
-            Ok(()) if !work.writes.is_empty() => {
-                self.restoring = Some(work);
-                return span.filter(|_| !had_begun);
-            }
-            Ok(()) => self.finish(now, from, work),
-            // The keeper shows it again, and by then the log may have been repaired.
-            Err(error) => {
-                tracing::warn!("cannot yet restore abandoned writes: {error}");
-                self.lost_log.forget_reading();
-            }
-        }
-        recorder.trace_writes(false);
-        span
+        let span = self.give(now, recorder, losses)?;
+        let is_saved = |it: &mut Giving| {
+            it.given_until().is_some_and(|end| it.restored == 0 || end <= confirmed)
+        };
+        self.giving.take_if(is_saved).map(|work| self.finish(work)).transpose()?;
+        Ok(span)
+    }
+
+    fn name(&self, keeper: NodeId) -> String {
+        self.own.rosters.latest().name(keeper)
+    }
+
+    fn keeper_at_work(&self) -> Option<NodeId> {
+        let is_read = |job: &Job<Branch>| !matches!(job, Job::Here(it) if !it.has_begun());
+        let mut read = self.branches.iter().filter(|(_, job)| is_read(job)).map(|(&it, _)| it);
+        self.giving.as_ref().map(|it| it.keeper).or_else(|| read.next())
     }
 
     fn is_news(&self, keeper: NodeId, head: &Signed<Head>, signer: &Signer) -> bool {
         head.incarnation != signer.incarnation
             && branch::is_within(&self.spans, &head.body)
             && self.may_read(keeper, &head.body)
-            && branch::is_abandoned(&self.store, &head.body) == Some(true)
+            && branch::is_abandoned(&self.own.store, &head.body) == Some(true)
     }
 
     /// Whether the keeper is free, and the branch has not been dealt with.
     fn may_read(&self, keeper: NodeId, end: &Head) -> bool {
         let broken = self.broken.get(&keeper).map_or(&[][..], Vec::as_slice);
         self.is_free(keeper)
-            && !self.settled.contains_key(&end.root)
+            && !self.own.settled.contains_key(&end.root)
             && broken.len() < MAX_BROKEN
             && !broken.contains(&end.root)
     }
 
     fn is_free(&self, keeper: NodeId) -> bool {
         !self.branches.contains_key(&keeper)
-            && self.restoring.as_ref().is_none_or(|work| work.keeper != keeper)
+            && self.giving.as_ref().is_none_or(|work| work.keeper != keeper)
     }
 
     fn is_genuine(&self, keeper: NodeId, head: &Signed<Head>) -> bool {
-        self.was_own(keeper, head) || branch::is_genuine(&self.rosters, self.store.owner(), head)
+        self.was_own(keeper, head)
+            || branch::is_genuine(&self.own.rosters, self.own.store.owner(), head)
     }
 
     /// Whether the node itself has set the branch aside. No thief of a former key can put one there.
     fn was_own(&self, keeper: NodeId, head: &Signed<Head>) -> bool {
-        keeper == self.store.owner() && !was_quarantined(&self.rosters, head)
+        keeper == self.own.store.owner() && !was_quarantined(&self.own.rosters, head)
     }
 
-    fn begin_restoring(&mut self, recorder: &mut Recorder) {
-        let ready = self.branches.extract_if(.., |_, branch| branch.is_ready()).next();
-        let work = ready.map(|(keeper, mut branch)| {
-            let Self { rosters, store, settled, lineages, .. } = self;
-            let (own, fork) =
-                (branch::Own { rosters, store, settled }, branch.locate(store, lineages));
-            let writes = branch.take_writes(&fork, &own, || recorder.given());
-            let (traced_from, (judging, verdicts)) =
-                (recorder.trace_writes(true), Default::default());
-            Restoring {
-                keeper,
-                branch,
-                fork,
-                writes,
-                traced_from,
-                judging,
-                verdicts,
-                restored: 0,
-                conflicts: 0,
-            }
+    fn fetched(&mut self, keeper: NodeId, fetch: Fetch, blocks: Vec<SignedBlock>) {
+        let given = blocks.first().map(|block| *block.head());
+        if let Some(end) = given.filter(|&it| Some(it) == self.lost_log.end)
+            && self.may_read(keeper, &end)
+        {
+            self.branches.insert(keeper, Job::Here(Branch::of_lost_log(end, &self.own)));
+        }
+        let owner = self.own.store.owner();
+        let awaited = self.branches.extract_if(keeper..=keeper, |_, job| {
+            job.here().is_some_and(|branch| branch.awaits(&fetch, owner))
         });
-        self.restoring = work;
+        if let Some(mut branch) = awaited.last().and_then(|(_, job)| job.into_value()) {
+            let own = self.own.clone();
+            let read = move || {
+                branch.fetched(fetch, blocks, &own);
+                branch
+            };
+            self.branches.insert(keeper, Job::start(self.aside, read));
+        }
     }
 
-    /// Waits until each later write is in a stored block, or else is known to the recorder.
-    fn restore_some(
+    fn begin_giving(&mut self, recorder: &mut Recorder) {
+        let is_ready = |_: &_, job: &mut Job<Branch>| job.here().is_some_and(|it| it.is_ready());
+        if let Some((keeper, Job::Here(branch))) = self.branches.extract_if(.., is_ready).next() {
+            let fork = branch.locate(&self.own.store, &mut self.lineages);
+            self.giving = Some(Giving::new((keeper, branch), fork, &self.spans, recorder));
+        }
+    }
+
+    fn give(
         &mut self,
         now: Moment,
-        work: &mut Restoring,
         recorder: &mut Recorder,
-    ) -> Read<()> {
-        let head = recorder.head();
-        if work.writes.is_empty() || head.end < work.traced_from {
-            return Ok(());
+        losses: &[SealedLoss],
+    ) -> io::Result<Option<LostSpan>> {
+        let Self { own, lineages, giving, .. } = self;
+        let Some(work) = giving.as_mut().filter(|it| it.given_until().is_none()) else {
+            return Ok(None);
+        };
+        let (had_begun, fork, end) = (work.restored > 0, work.fork, work.branch.end);
+        let branch = (end, work.branch.hole_end);
+        let judge = |head| {
+            Judge { own: own.clone(), head, losses: losses.to_vec(), order: lineages.clone(), fork, branch }
+        };
+        if work.advance(now, recorder, (lineages, own.workspace.max_writes), (self.aside, judge)) {
+            self.next_poll = now.steady.plus_ms(1);
         }
-        if work.verdicts.is_empty() {
-            let judging = work.judging.take().unwrap_or_else(|| self.judge(work, head));
-            match judging.try_recv() {
-                Ok(verdicts) => work.verdicts = verdicts?,
-                Err(TryRecvError::Disconnected) => return Ok(()),
-                Err(TryRecvError::Empty) => {
-                    work.judging = Some(judging);
-                    return Ok(());
-                }
-            }
-            work.writes.truncate(work.verdicts.len());
+        let is_given = work.given_until().is_some();
+        if work.restored > 0 && !(is_given && work.obstacle.is_none()) {
+            let (keeper, from, is_lost_log) = (work.keeper, work.from, work.branch.is_lost_log);
+            self.unfinished.add(Begun { end, keeper, from, is_lost_log })?;
         }
-        let lineages = &self.lineages;
-        for _ in 0..WRITES_PER_TICK {
-            let Some((write, &verdict)) = work.writes.last().zip(work.verdicts.last()) else {
-                break;
-            };
-            let key = write.tuple.key();
-            recorder.settle_conflict(key, |listed| lineages.precedes(listed, write.origin));
-            // Most writes of a lost log were taken when its loss was accepted.
-            let is_settled =
-                recorder.has_traced(key) || work.branch.is_lost_log && recorder.shows(write);
-            match (!is_settled).then_some(verdict).transpose()? {
-                None | Some(Verdict::Superseded) => {}
-                Some(Verdict::Unordered) => {
-                    work.conflicts += usize::from(recorder.note_conflict(write))
-                }
-                Some(Verdict::Last) => {
-                    let Some(has_changed) = recorder.restore_write(now, write) else { break };
-                    work.restored += usize::from(has_changed);
-                }
-            }
-            work.writes.pop();
-            work.verdicts.pop();
-        }
-        Ok(())
+        let span = LostSpan { from: work.from, until: now.clock.max(end.closed) };
+        Ok((work.restored > 0 && (is_given || !had_begun)).then_some(span))
     }
 
-    /// On another thread, since the log after the fork may be in the archive.
-    fn judge(&self, work: &Restoring, head: Head) -> Receiver<Verdicts> {
-        let (writes, fork, (tell, told)) = (work.writes.clone(), work.fork, channel());
-        let (store, rosters, order) =
-            (self.store.clone(), self.rosters.clone(), self.lineages.clone());
-        (self.aside)(Box::new(move || {
-            let _ =
-                tell.send(verdict::judge_all(&writes, (fork, &order), (&store, &head), &rosters));
-        }));
-        told
-    }
-
-    fn finish(&mut self, now: Moment, from: Time, work: Restoring) {
-        let Restoring { keeper, branch, restored, conflicts, .. } = work;
-        let name = self.rosters.latest().name(keeper);
+    fn finish(&mut self, work: Giving) -> io::Result<()> {
+        let Giving { keeper, branch, from, restored, conflicts, obstacle, .. } = work;
+        let (name, end) = (self.name(keeper), branch.end);
         if restored > 0 {
             tracing::warn!("restored {restored} writes from after {from}, which {name} had kept");
         }
@@ -334,19 +327,28 @@ impl Salvage {
                  tells which write is the later; see `inquest status`"
             );
         }
-        let (end, is_lost_log) = (branch.end.root, branch.is_lost_log);
-        let may_gain = branch.is_regathered && branch.hole_end.is_some();
-        if let Some(fork) = branch.fork.filter(|_| !may_gain) {
-            self.settled.extend(branch.roots.iter().map(|&root| (root, fork)));
-            if is_lost_log {
-                self.lost_log.stop();
-            }
-        } else if let Some(rest) = branch.rest(now.steady) {
-            self.branches.insert(keeper, rest);
-        } else if !may_gain {
-            self.lost_log.tried.extend(is_lost_log.then_some(keeper));
-            self.broken.entry(keeper).or_default().push(end);
+        // The keeper shows it again, and by then the log may have been repaired.
+        if let Some(why) = obstacle {
+            tracing::warn!("cannot yet restore abandoned writes: {why}");
+            self.obstacle = Some((end, keeper, why));
+            self.lost_log.forget_reading();
+            return Ok(());
         }
+        let is_whole = branch.fork.is_some() && branch.hole_end.is_none();
+        if let Some(fork) = branch.fork.filter(|_| is_whole || !branch.is_regathered) {
+            let roots = branch.roots.iter().map(|&root| (root, fork));
+            Arc::make_mut(&mut self.own.settled).extend(roots);
+        }
+        if is_whole && branch.is_lost_log {
+            self.lost_log.stop();
+        } else if !is_whole && !branch.is_regathered {
+            // Another keeper may have what this one lacks.
+            self.lost_log.tried.extend(branch.is_lost_log.then_some(keeper));
+            self.broken.entry(keeper).or_default().push(end.root);
+        }
+        let is_done = |it: &Head| *it == end || self.own.settled.contains_key(&it.root);
+        self.obstacle.take_if(|(it, ..)| is_done(it));
+        self.unfinished.remove(|it| is_done(&it.end))
     }
 }
 

@@ -1,19 +1,27 @@
 //! The writes in blocks that the log has gone on without, and how they are marked once they are restored.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 
 use inquest_log::{Entry, Key, Log, Note, Origin, Record, Unchanged, UnchangedReader};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Cause, Tuple};
 use inquest_store::SignedBlock;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::runs::{Runs, Stream, Workspace};
 
 /// A restored write's reason ends with this, its first time, and a bracket.
 const RESTORED: &str = "[restored; first given at ";
 
 /// A write in an abandoned block.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Stranded {
+    /// Of the record that gave its key this value.
     pub position: Position,
+    /// Of the write itself, which may only have repeated that.
+    pub logged_at: Position,
     /// When its client gave it.
     pub time: Time,
     pub tuple: Tuple,
@@ -23,9 +31,11 @@ pub(crate) struct Stranded {
     pub kind: Kind,
     note: Option<Box<Note>>,
     has_changed: bool,
+    /// Whether the write of its key before it, which is yet to be read, may be the one that it repeats.
+    may_repeat: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Kind {
     /// A client gave it to the incarnation that logged it.
     Given,
@@ -41,6 +51,14 @@ pub(crate) enum Kind {
 #[derive(Default)]
 pub(super) struct LastWrites(BTreeMap<Key, Stranded>);
 
+/// The same for any number of keys.
+pub(super) struct ManyLastWrites {
+    /// Those of the earliest blocks so far. The others are in the `runs`, the latest first.
+    earliest: LastWrites,
+    runs: Runs<Stranded>,
+    workspace: Workspace,
+}
+
 impl Stranded {
     /// None unless the record is that of an input or a choice.
     pub fn of(Record { position, time, entry, .. }: Record) -> Option<Self> {
@@ -48,6 +66,7 @@ impl Stranded {
         let first_given = note.as_ref().and_then(|it| marked_time(&it.why));
         matches!(event.cause, Cause::Input | Cause::Choice { .. }).then(|| Self {
             position,
+            logged_at: position,
             time: first_given.unwrap_or(time),
             tuple: event.tuple,
             present: event.present,
@@ -55,6 +74,7 @@ impl Stranded {
             kind: if first_given.is_some() { Kind::Restored } else { Kind::Given },
             note,
             has_changed: true,
+            may_repeat: false,
         })
     }
 
@@ -62,7 +82,8 @@ impl Stranded {
         let Unchanged { tuple, present, first_given, owed: note, origin } = write;
         let kind = if first_given.is_some() { Kind::Restored } else { Kind::Given };
         let time = first_given.unwrap_or(time);
-        Self { position, time, tuple, present, origin, kind, note, has_changed: false }
+        let (logged_at, has_changed, may_repeat) = (position, false, true);
+        Self { position, logged_at, time, tuple, present, origin, kind, note, has_changed, may_repeat }
     }
 
     /// The drop of a key that a snapshot lacks, at some point after `time`.
@@ -94,6 +115,19 @@ impl Stranded {
         value == self.present.then_some(&self.tuple)
     }
 
+    /// Takes in the write of its key before it. A repeat keeps the reason of what it repeats, and its place
+    /// before the choices that rest on that. It makes no difference how a key's writes are grouped for this.
+    fn follow(&mut self, earlier: Self) {
+        if !take(&mut self.may_repeat) || !self.leaves(earlier.present.then_some(&earlier.tuple)) {
+            return;
+        }
+        let Self { logged_at, time, origin, kind, .. } = *self;
+        *self = match kind {
+            Kind::Given | Kind::Restored => Self { logged_at, time, origin, kind, ..earlier },
+            Kind::Standing | Kind::Absent => earlier,
+        };
+    }
+
     /// How the log notes that it has been restored.
     pub fn mark(&self) -> Unchanged {
         let (first_given, origin) = (Some(self.time), self.origin);
@@ -114,30 +148,55 @@ impl Stranded {
 impl LastWrites {
     /// `writes` are in order, and before all that were added so far.
     pub fn add_earlier(&mut self, writes: Vec<Stranded>) {
-        for write in writes.into_iter().rev() {
-            let Some(last) = self.0.get_mut(write.tuple.key()) else {
-                self.0.insert(Key::from_slice(write.tuple.key()), write);
-                continue;
-            };
-            // It keeps its reason, and its place before the choices that rest on it.
-            if !last.has_changed && last.leaves(write.present.then_some(&write.tuple)) {
-                let Stranded { time, origin, kind, .. } = *last;
-                *last = match kind {
-                    Kind::Given | Kind::Restored => Stranded { time, origin, kind, ..write },
-                    Kind::Standing | Kind::Absent => write,
-                };
-            }
+        writes.into_iter().rev().for_each(|write| self.add(write));
+    }
+
+    fn add(&mut self, earlier: Stranded) {
+        match self.0.get_mut(earlier.tuple.key()) {
+            Some(last) => last.follow(earlier),
+            None => drop(self.0.insert(Key::from_slice(earlier.tuple.key()), earlier)),
         }
     }
 
-    pub fn count(&self) -> usize {
-        self.0.len()
+    fn take_by_key(&mut self) -> Vec<Stranded> {
+        take(&mut self.0).into_values().collect()
     }
 
     pub fn in_order(self) -> Vec<Stranded> {
         let mut writes: Vec<_> = self.0.into_values().collect();
         writes.sort_unstable_by_key(|write| write.position);
         writes
+    }
+}
+
+impl ManyLastWrites {
+    pub fn new(workspace: Workspace) -> Self {
+        Self { earliest: LastWrites::default(), runs: Runs::new(workspace.folder.clone()), workspace }
+    }
+
+    /// See [`LastWrites::add_earlier`].
+    pub fn add_earlier(&mut self, writes: Vec<Stranded>) {
+        for write in writes.into_iter().rev() {
+            self.earliest.add(write);
+            if self.earliest.0.len() > self.workspace.max_writes {
+                self.runs.push(&self.earliest.take_by_key());
+            }
+        }
+    }
+
+    /// In the order of their keys. It does no work before the first is asked for.
+    pub fn take(&mut self) -> Stream<Stranded> {
+        let Self { mut earliest, runs, .. } = std::mem::replace(self, Self::new(self.workspace.clone()));
+        let by_key = |one: &Stranded, other: &Stranded| one.tuple.key().cmp(other.tuple.key());
+        let all = std::iter::once_with(move || runs.merge(earliest.take_by_key(), by_key));
+        let all = all.flatten_ok().map(|write| write?);
+        Box::new(all.coalesce(|last, earlier| match (last, earlier) {
+            (Ok(mut last), Ok(earlier)) if last.tuple.key() == earlier.tuple.key() => {
+                last.follow(earlier);
+                Ok(Ok(last))
+            }
+            two => Err(two),
+        }))
     }
 }
 
@@ -165,7 +224,7 @@ pub(super) fn writes_among(records: impl Iterator<Item = Record>) -> Vec<Strande
             None => Stranded::of(record),
         };
         writes.extend(write.map(|write| match is_loss {
-            true => Stranded { kind: Kind::Standing, has_changed: false, ..write },
+            true => Stranded { kind: Kind::Standing, has_changed: false, may_repeat: true, ..write },
             false => write,
         }));
     }

@@ -1,51 +1,114 @@
 //! Whether a write in an abandoned branch is still the last of its key.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
+use std::io;
 use std::ops::Range;
 
-use inquest_log::{Head, Key, Log, Origin, PageRef, Read, Unchanged, UnchangedReader, Unread};
+use inquest_check::seal::{LossKind, SealedLoss};
+use inquest_log::{Head, Log, Origin, PageRef, Read, Unchanged, UnchangedReader, Unread};
 use inquest_roster::{Position, Rosters, Signed};
 use inquest_store::LogStore;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
-use super::branch::Fork;
+use super::branch::{Fork, Own};
+use super::damaged::was_dropped;
 use super::order::Lineages;
+use super::runs::{Runs, Stream};
 use super::stranded::{Kind, Stranded};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Verdict {
     /// It came after every write of its key that the log has.
     Last,
     /// The log has it, or a later one.
     Superseded,
-    /// The log has a write of its key, and nothing tells which came first.
+    /// The log has a write of its key, or has lost blocks that may, and nothing tells which came first.
     Unordered,
+    /// A part of the log that would tell cannot be read just now.
+    Unread(String),
 }
 
-/// One for each write, in their order. None at all if nothing tells which keys were written again.
-pub(super) type Verdicts = Read<Vec<Read<Verdict>>>;
+/// Holds the writes of a branch against the log up to `head`.
+pub(super) struct Judge {
+    pub own: Own,
+    pub head: Head,
+    pub losses: Vec<SealedLoss>,
+    pub order: Lineages,
+    pub fork: Fork,
+    /// The end of the branch, and of its last hole if it has any.
+    pub branch: (Head, Option<Position>),
+}
 
-/// Holds `writes` against the log up to `head`. It may wait for the archive.
-pub(super) fn judge_all(
-    writes: &[Stranded],
-    (fork, order): (Fork, &Lineages),
-    (store, head): (&LogStore, &Head),
-    rosters: &Rosters,
-) -> Verdicts {
-    let store = &store.waiting();
-    let pages = store.in_passing();
-    let present = Present { log: Log::new(head, &pages), store, rosters };
-    let Some(since) = Since::read(&present, fork)? else { return Ok(Vec::new()) };
-    Ok(writes.iter().map(|write| since.judge(write, &present, order)).collect())
+impl Judge {
+    /// Takes them in the order of their keys, and gives them in that of the branch. It gives none if nothing
+    /// tells which keys were written again. It may wait for the archive.
+    pub fn judge_all(&self, mut writes: Stream<Stranded>) -> io::Result<Stream<(Stranded, Verdict)>> {
+        let Own { rosters, store, workspace, .. } = &self.own;
+        let (at_hand, store) = (store.in_passing(), &store.waiting());
+        let (pages, (end, hole_end)) = (store.in_passing(), self.branch);
+        // The limit on a lookup guards against a liar's log, and this is the node's own.
+        let log = Log::new(&self.head, &pages).with_limit(usize::MAX);
+        let (present, branch) = (Present { log, store, rosters }, Log::new(&end, &at_hand));
+        let stands = |it: &Stranded| !(Some(it.position) < hole_end && was_dropped(it, &branch));
+        let in_order = |(one, _): &(Stranded, _), (other, _): &(Stranded, _)| {
+            (one.position, one.tuple.key()).cmp(&(other.position, other.tuple.key()))
+        };
+        let (mut runs, mut judged) = (Runs::new(workspace.folder.clone()), Vec::new());
+        loop {
+            let part = writes.by_ref().filter_ok(stands).take(workspace.max_writes);
+            let part: Vec<_> = part.try_collect()?;
+            if part.is_empty() {
+                return runs.merge(judged, in_order);
+            } else if !judged.is_empty() {
+                runs.push(&std::mem::take(&mut judged));
+            }
+            let verdicts = self.judge_part(&part, &present);
+            judged.extend(part.into_iter().zip(verdicts));
+            judged.sort_unstable_by(in_order);
+        }
+    }
+
+    fn judge_part(&self, writes: &[Stranded], present: &Present) -> Vec<Verdict> {
+        let since = Since::read(present, self.fork, writes, self.own.workspace.max_writes);
+        let Some(since) = since.transpose() else { return Vec::new() };
+        let judge = |write| since.as_ref().map_err(|it| *it)?.judge(write, present, &self.order);
+        writes.iter().map(|write| judge(write).unwrap_or_else(|it| self.without(it))).collect()
+    }
+
+    fn without(&self, unread: Unread) -> Verdict {
+        let is_lost = |page: PageRef| {
+            let mut holes = self.losses.iter().filter(|it| it.kind == LossKind::Blocks);
+            page != PageRef::NONE && holes.any(|it| it.took(page.id.block))
+        };
+        match unread {
+            Unread::Missing(page) | Unread::Wrong(page) if is_lost(page) => Verdict::Unordered,
+            _ => Verdict::Unread(format!("{unread} in its own log")),
+        }
+    }
 }
 
 /// The writes of the log that a branch may lack.
-struct Since {
+struct Since<'a> {
     fork: Fork,
     /// See [`between_losses`].
     stretches: Vec<Range<Position>>,
-    /// Those that changed nothing, which the index does not file by their keys: the last of each key
-    /// by a client, and the last that was restored.
-    unchanged: BTreeMap<(Key, bool), Stranded>,
+    /// Those that changed nothing, which the index does not file by their keys. For each key that is
+    /// judged: the last by a client, and the last that was restored.
+    unchanged: HashMap<&'a [u8], [Option<Rival>; 2]>,
+}
+
+#[derive(Clone, Copy)]
+struct Rival {
+    position: Position,
+    kind: Kind,
+    origin: Option<Origin>,
+}
+
+impl From<Stranded> for Rival {
+    fn from(Stranded { position, kind, origin, .. }: Stranded) -> Self {
+        Self { position, kind, origin }
+    }
 }
 
 /// The node's own log.
@@ -55,21 +118,33 @@ struct Present<'a> {
     rosters: &'a Rosters,
 }
 
-impl Since {
+impl<'a> Since<'a> {
     /// None if the whole log has been lost since, so that nothing tells which keys were written again.
-    fn read(Present { log, store, .. }: &Present, fork: Fork) -> Read<Option<Self>> {
+    /// It goes through the log in steps of so many `records`.
+    fn read(
+        Present { log, store, .. }: &Present,
+        fork: Fork,
+        writes: &'a [Stranded],
+        records: usize,
+    ) -> Read<Option<Self>> {
         if log.loss_before(log.head().closed)? > Some(fork.shared.closed) {
             return Ok(None);
         }
         let kept = store.any_label(store.expired_before()).map_or(0, |first| first.previous.end);
         let stretches = between_losses(log, fork.shared.end.max(kept))?;
-        let (mut unchanged, mut reader) = (BTreeMap::new(), UnchangedReader::default());
-        for stretch in stretches.iter().rev() {
-            for piece in log.changes(&Unchanged::index_key(), stretch.clone(), usize::MAX)? {
+        let mut unchanged = HashMap::from_iter(writes.iter().map(|it| (it.tuple.key(), [None; 2])));
+        let mut reader = UnchangedReader::default();
+        let steps = stretches.iter().rev().flat_map(|all| {
+            all.clone().step_by(records).map(move |start| start..all.end.min(start + records as u64))
+        });
+        for positions in steps {
+            for piece in log.changes(&Unchanged::index_key(), positions, usize::MAX)? {
                 let record = log.record(piece.position)?;
                 let Some(write) = reader.read(&record.entry) else { continue };
-                let key = (Key::from_slice(write.tuple.key()), write.first_given.is_some());
-                unchanged.insert(key, Stranded::unchanged(record.position, record.time, write));
+                if let Some(last) = unchanged.get_mut(write.tuple.key()) {
+                    let write = Rival::from(Stranded::unchanged(record.position, record.time, write));
+                    last[usize::from(write.kind == Kind::Restored)] = Some(write);
+                }
             }
         }
         Ok(Some(Self { fork, stretches, unchanged }))
@@ -93,17 +168,16 @@ impl Since {
         let last_in = |it: &Range<_>| present.log.last_change(key, it.end, it.start).transpose();
         let last = self.stretches.iter().find_map(last_in).transpose()?;
         let change = last.map(|it| present.log.record(it.position)).transpose()?;
-        let [repeated, restored] =
-            [false, true].map(|is_restored| self.unchanged.get(&(key.into(), is_restored)));
+        let [repeated, restored] = self.unchanged[key];
         // The mark that follows a restored change speaks for it.
-        let change = change.and_then(Stranded::of).filter(|change| {
+        let change = change.and_then(Stranded::of).map(Rival::from).filter(|change| {
             change.kind == Kind::Given || restored.is_none_or(|it| it.position < change.position)
         });
-        let origin = |write: &Stranded| match write.kind {
+        let origin = |write: Rival| match write.kind {
             Kind::Given => present.origin_at(write.position).map(Some),
             _ => Ok(write.origin),
         };
-        [change.as_ref(), repeated, restored].into_iter().flatten().map(origin).collect()
+        [change, repeated, restored].into_iter().flatten().map(origin).collect()
     }
 
     /// Whether a snapshot shows nothing but what the branch had from the log.

@@ -11,6 +11,7 @@ use itertools::Itertools;
 
 use super::{Recorder, standing};
 use crate::Author;
+use crate::salvage::Stranded;
 
 /// A batch may be this late just because the machine's clock was corrected.
 const SLIGHTLY_LATE_MS: u64 = 250;
@@ -134,11 +135,37 @@ impl Recorder {
             self.writes.runs.insert(lease.feed, id);
             return;
         }
-        self.writes.runs.remove(&lease.feed);
-        let values = [lease.until.saturating_add(1), lease.until, lease.sequence].map(Value::Int);
-        if let Ok(end) = self.scribe.engine.program().tuple(lease.feed, &values) {
+        self.end_run(lease.feed, [lease.until.saturating_add(1), lease.until, lease.sequence]);
+    }
+
+    /// Whether a write that comes back late is a lease, or an observation whose feed has vouched for its
+    /// whole tables since. An old lease could only vouch for a time in which the log lacked writes.
+    pub(crate) fn is_left_to_feed(&mut self, write: &Stranded) -> bool {
+        match self.observed(&write.tuple) {
+            Some(Observed::From(feed)) => {
+                self.last_lease(feed).is_some_and(|it| it.until > write.time.0)
+            }
+            observed => observed.is_some(),
+        }
+    }
+
+    /// `tuple` has changed. If it is an observation, its feed has not seen that, and must begin another run.
+    pub(super) fn end_run_beside(&mut self, tuple: &Tuple) {
+        if let Some(Observed::From(feed)) = self.observed(tuple) {
+            let (until, sequence) = self.last_lease(feed).map_or((0, 0), |it| (it.until, it.sequence));
+            self.end_run(feed, [self.scribe.time.0.max(until) + 1, until, sequence]);
+        }
+    }
+
+    fn end_run(&mut self, feed: TableId, lease: [u64; 3]) {
+        self.writes.runs.remove(&feed);
+        if let Ok(end) = self.scribe.engine.program().tuple(feed, &lease.map(Value::Int)) {
             let _takes_no_room = self.give(&end, true, None);
         }
+    }
+
+    fn observed(&self, tuple: &Tuple) -> Option<Observed> {
+        self.scribe.engine.program().table(tuple.table())?.observed
     }
 
     fn lease(&self, tuple: &Tuple) -> Option<Lease> {

@@ -28,6 +28,11 @@ impl Pace {
 
     pub fn took(&mut self, now: Time, bytes: usize) {
         self.last_taken = now;
+        self.charge(now, bytes);
+    }
+
+    /// For a small part of a write.
+    pub fn charge(&mut self, now: Time, bytes: usize) {
         if self.witnesses_lag {
             self.paid_at = self.paid_at.max(now.0 * SLOWED_BYTES_PER_MS) + bytes as u64;
         }

@@ -89,7 +89,14 @@ impl Recorder {
         self.keep_time(now);
         self.has_room().then(|| {
             self.want(now.steady);
-            self.give_stranded(write)
+            let logged_before = self.scribe.block_bytes();
+            let has_changed = self.give_stranded(write);
+            if has_changed {
+                self.end_run_beside(&write.tuple);
+            }
+            let bytes = self.scribe.block_bytes().saturating_sub(logged_before);
+            self.writes.pace.charge(now.steady, bytes);
+            has_changed
         })
     }
 

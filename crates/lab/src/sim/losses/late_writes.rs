@@ -1,0 +1,234 @@
+//! Late writes against a model: a key ends with the last write that any client gave it, however few
+//! writes the node holds in memory, and whenever it restarts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use inquest_net::Change;
+use inquest_proto::{FormerKeys, Status};
+use inquest_roster::NodeId;
+use inquest_rules::{Tuple, Value};
+use rand::Rng;
+
+use super::{Trial, seeds};
+use crate::sim::plan::{Action, Stop};
+use crate::sim::truth::sealed_records;
+
+const RULES: &str = "
+input item(n: int -> value: int).
+input barred(n: int).
+choice pick(n: int).
+allow take: pick(N) :- item(N, _), not barred(N).
+observed cached(page: int -> size: int) from cache.
+";
+const KEYS: u64 = 400;
+
+/// The last write of each key.
+type Model = BTreeMap<Vec<u8>, Change>;
+
+#[derive(Clone, Copy, Debug)]
+enum Loss {
+    /// The fleet goes back to a backup.
+    Restore,
+    /// The node loses its whole log, and an operator accepts that.
+    WholeLog,
+}
+
+#[test]
+fn a_branch_comes_back_the_same_at_every_size_and_across_restarts() {
+    compare_with_the_model(Loss::Restore);
+}
+
+#[test]
+fn a_lost_log_comes_back_the_same_at_every_size_and_across_restarts() {
+    compare_with_the_model(Loss::WholeLog);
+}
+
+#[test]
+fn a_node_that_restarts_with_half_of_its_writes_back_says_so_until_an_operator_gives_the_rest_up() {
+    let (mut trial, keeper, model) = stage(Loss::WholeLog, 7, 1);
+    trial.world.start(keeper);
+    trial.await_some_writes();
+    trial.world.act(Action::Stop(keeper, Stop::Kill));
+    trial.restart_owner(Stop::Kill);
+    trial.run(60_000);
+    assert!(trial.sealed_state() != standing(&model));
+    assert!(trial.status().late_writes.is_some() && trial.is_in_gap());
+
+    trial.tell_to_accept_loss(FormerKeys::MayBeStolen);
+    trial.run(25_000);
+    assert!(trial.status().late_writes.is_none() && !trial.is_in_gap());
+    trial.recover();
+    assert_eq!(trial.sealed_state(), standing(&model));
+}
+
+#[test]
+fn late_observations_yield_to_a_feed_that_has_vouched_since_and_otherwise_end_its_run() {
+    for has_vouched in [true, false] {
+        let mut trial = trial(7, 1);
+        let observe = |trial: &mut Trial, since: u64, page: &str| {
+            let lease = format!("cache({since}, {}, 1)", trial.world.now.0);
+            trial.confirm_batch(&mut Model::new(), [(lease, true), (page.into(), true)]);
+        };
+        let began = trial.world.now.0;
+        observe(&mut trial, began, "cached(1, 1)");
+        trial.run(3_000);
+        let keeper = trial.back_up_before_a_spare();
+        observe(&mut trial, began, "cached(2, 1)");
+        trial.restore_all_but(keeper);
+        trial.await_owner();
+        let again = trial.world.now.0;
+        if has_vouched {
+            observe(&mut trial, again, "cached(1, 1)");
+        }
+        trial.recover();
+
+        let (state, program) = (trial.sealed_state(), trial.world.cluster.latest_program());
+        assert_eq!(state.contains(&trial.tuple("cached(2, 1)")), !has_vouched);
+        let lease = state.iter().find(|it| it.table() == trial.tuple("cache(0, 0, 0)").table());
+        let [Some(Value::Int(since)), Some(Value::Int(until)), _] = program.values(lease.unwrap())[..]
+        else {
+            panic!("a lease has three numbers");
+        };
+        assert_eq!(since > until.max(again), !has_vouched, "{since} to {until}");
+    }
+}
+
+fn compare_with_the_model(loss: Loss) {
+    for seed in seeds("INQUEST_LOSSES", 7..8) {
+        for (max_writes, restarts) in [(1, 0), (1, 2), (7, 0), (1 << 18, 0)] {
+            println!("{max_writes} at a time, with {restarts} restarts");
+            let (mut trial, keeper, model) = stage(loss, seed, max_writes);
+            let (before, expected) = (trial.sealed_state(), standing(&model));
+            trial.world.heal();
+            trial.world.start(keeper);
+            for _ in 0..restarts {
+                trial.await_some_writes();
+                trial.restart_owner(Stop::Kill);
+            }
+            for _ in 0..100 {
+                trial.run(200);
+                let state = trial.sealed_state();
+                assert!(state.iter().all(|it| before.contains(it) || expected.contains(it)));
+                if state != before && state != expected {
+                    assert!(trial.is_in_gap() && trial.status().late_writes.is_some());
+                }
+            }
+            trial.recover();
+            assert_eq!(trial.sealed_state(), expected);
+            assert_eq!((&trial.status().late_writes, trial.status().conflicts.count), (&None, 0));
+            assert!(!trial.is_in_gap());
+            trial.assert_nobody_lied();
+        }
+    }
+}
+
+fn trial(seed: u64, max_writes: usize) -> Trial {
+    let mut trial = Trial::of_plain_node(seed);
+    let host = trial.world.host(trial.owner);
+    (host.late_writes, host.snapshot_floor) = (max_writes, Some(1_024));
+    trial.restart_owner(Stop::Kill);
+    trial.world.add_rules(RULES);
+    trial.run(5_000);
+    trial
+}
+
+/// The node has gone on without writes that only the keeper has, which is down.
+fn stage(loss: Loss, seed: u64, max_writes: usize) -> (Trial, NodeId, Model) {
+    let (mut trial, mut model) = (trial(seed, max_writes), Model::new());
+    trial.write_at_random(&mut model, 2);
+    trial.run(3_000);
+    let keeper = match loss {
+        Loss::Restore => trial.back_up_before_a_spare(),
+        Loss::WholeLog => trial.plain_witness(),
+    };
+    // The choice comes back only if it is given before what bars it.
+    let choice = ["item(1000, 0)", "pick(1000)"].map(|it| (it.into(), true));
+    trial.confirm_batch(&mut model, choice);
+    trial.write_at_random(&mut model, 20);
+    trial.confirm_batch(&mut model, [("barred(1000)".into(), true)]);
+    match loss {
+        Loss::Restore => trial.restore_all_but(keeper),
+        Loss::WholeLog => {
+            trial.world.act(Action::Stop(trial.owner, Stop::Kill));
+            trial.run(3_000);
+            trial.world.act(Action::Stop(keeper, Stop::Kill));
+            trial.world.nodes().filter(|&it| it != keeper).for_each(|it| trial.lose_copy_at(it));
+            trial.start_all_but(&[keeper]);
+            trial.tell_to_accept_loss(FormerKeys::MayBeStolen);
+        }
+    }
+    trial.await_owner();
+    trial.write_at_random(&mut model, 2);
+    trial.run(3_000);
+    (trial, keeper, model)
+}
+
+fn standing(model: &Model) -> BTreeSet<Tuple> {
+    model.values().filter(|it| it.present).map(|it| it.tuple.clone()).collect()
+}
+
+impl Trial {
+    /// Many of them repeat what stands, or drop what does not.
+    fn write_at_random(&mut self, model: &mut Model, batches: usize) {
+        for _ in 0..batches {
+            let rng = &mut self.world.rng;
+            let write = |_| match (rng.random_range(0..KEYS), rng.random_range(0..3)) {
+                (key, 0) => (format!("item({key})"), false),
+                (key, value) => (format!("item({key}, {value})"), true),
+            };
+            let batch = Vec::from_iter((0..50).map(write));
+            self.confirm_batch(model, batch);
+        }
+    }
+
+    fn confirm_batch(&mut self, model: &mut Model, batch: impl IntoIterator<Item = (String, bool)>) {
+        let change = |(text, present): (String, bool)| match present {
+            true => Change { tuple: self.tuple(&text), present },
+            false => self.change(&text, false),
+        };
+        let changes = Vec::from_iter(batch.into_iter().map(change));
+        model.extend(changes.iter().map(|it| (it.tuple.key().to_vec(), it.clone())));
+        self.world.host(self.owner).application.write(changes, true);
+        self.world.wake_application(self.owner);
+        self.await_confirmation();
+    }
+
+    fn await_owner(&mut self) {
+        let owner = self.owner;
+        self.wait(|world| world.is_recording(owner));
+    }
+
+    /// Until the journal has some more of them.
+    fn await_some_writes(&mut self) {
+        let owner = self.owner.index();
+        self.wait(|world| {
+            let files = world.hosts[owner].disk.folder().list().unwrap();
+            files.contains(&"late-writes".into())
+        });
+        self.run(100);
+    }
+
+    fn status(&self) -> &Status {
+        &self.world.hosts[self.owner.index()].process.as_ref().unwrap().status
+    }
+
+    fn is_in_gap(&self) -> bool {
+        let end = self.sealed_head().body.closed;
+        self.admitted_spans(self.owner).iter().any(|it| it.from < end && end <= it.until)
+    }
+
+    /// The tuples that stand by the sealed log.
+    fn sealed_state(&self) -> BTreeSet<Tuple> {
+        let seal = self.world.history.latest_seal().unwrap();
+        let mut model = Model::new();
+        for record in sealed_records(&self.world, seal, self.owner) {
+            if record.entry == inquest_log::Entry::Lost {
+                model.clear();
+            } else if let Some(event) = record.entry.event() {
+                let change = Change { tuple: event.tuple.clone(), present: event.present };
+                model.insert(event.tuple.key().to_vec(), change);
+            }
+        }
+        standing(&model)
+    }
+}
