@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 const FILE: &str = "late-writes";
 /// The gap runs ahead by half of the time that the work has taken, within these bounds.
-const MIN_AHEAD_MS: u64 = 2_000;
+const MIN_AHEAD_MS: u64 = 4_000;
 const MAX_AHEAD_MS: u64 = 20_000;
 
 pub(super) struct Unfinished {

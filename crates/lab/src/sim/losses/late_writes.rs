@@ -18,6 +18,7 @@ input item(n: int -> value: int).
 input barred(n: int).
 choice pick(n: int).
 allow take: pick(N) :- item(N, _), not barred(N).
+feed cache.
 observed cached(page: int -> size: int) from cache.
 ";
 const KEYS: u64 = 400;

@@ -16,12 +16,16 @@ use crate::salvage::Stranded;
 const RELOG_MS: u64 = 3_600_000;
 /// The most keys whose repeated writes are kept out of the log at one time.
 const MAX_UNCHANGED_KEYS: usize = 1 << 18;
+/// They give way to others once so many writes have found no room. If they did at once, a table that is
+/// only a little larger would be logged whole with each repeat.
+const MAX_TURNED_AWAY: usize = 16 * MAX_UNCHANGED_KEYS;
 
 /// The keys that clients have written.
 #[derive(Default)]
 pub(super) struct Written {
     /// Those with a write that changed nothing, and was logged less than [`RELOG_MS`] before `until`.
     unchanged: BTreeSet<Key>,
+    turned_away: usize,
     until: Time,
     era: u32,
     traced: Option<BTreeSet<Key>>,
@@ -165,9 +169,30 @@ impl Written {
     /// Whether a write that changed nothing is to be logged. An application may repeat all of its
     /// inputs every few seconds.
     fn is_due(&mut self, key: &[u8], now: Time, era: u32) -> bool {
-        if now >= self.until || era != self.era || self.unchanged.len() >= MAX_UNCHANGED_KEYS {
-            (self.unchanged, self.until, self.era) = (BTreeSet::new(), now.plus_ms(RELOG_MS), era);
+        if now >= self.until || era != self.era || self.turned_away >= MAX_TURNED_AWAY {
+            (self.unchanged, self.turned_away) = Default::default();
+            (self.until, self.era) = (now.plus_ms(RELOG_MS), era);
         }
-        self.unchanged.insert(Key::from_slice(key))
+        if self.unchanged.len() < MAX_UNCHANGED_KEYS {
+            return self.unchanged.insert(Key::from_slice(key));
+        }
+        let is_due = !self.unchanged.contains(key);
+        self.turned_away += usize::from(is_due);
+        is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_repeated_table_with_too_many_keys_is_logged_again_only_as_far_as_it_is_too_large() {
+        let mut written = Written::default();
+        let mut repeat = || {
+            let keys = 0..MAX_UNCHANGED_KEYS + 100;
+            keys.filter(|key| written.is_due(&key.to_be_bytes(), Time(1), 0)).count()
+        };
+        assert_eq!([repeat(), repeat(), repeat()], [MAX_UNCHANGED_KEYS + 100, 100, 100]);
     }
 }
