@@ -147,7 +147,9 @@ impl RequestHandler {
             Request::Notes(wanted) => Response::Notes(board.notes.serve(wanted)),
             Request::FleetNotes(wanted) => Response::FleetNotes(wanted.serve(&self.notes.reader())),
             Request::EarlierRows(nodes) => self.earlier_rows(nodes),
-            Request::Trouble => Response::Trouble(board.notary_disk_fault().or(board.late_writes())),
+            Request::Trouble => {
+                Response::Trouble(board.notary_disk_fault().or(board.late_writes()))
+            }
             Request::Holes(row) => Response::Holes(loss::holes(board, &self.shelf, row)),
             Request::Conflicts => Response::Conflicts(board.status.borrow().conflicts.clone()),
             Request::Links(links) => self.links(links),

@@ -78,7 +78,12 @@ pub(crate) struct Salvage {
 
 impl Salvage {
     /// `data` is the node's folder, and `store` its own log.
-    pub fn new(rosters: Rosters, store: LogStore, data: &Folder, tuning: &Tuning) -> io::Result<Self> {
+    pub fn new(
+        rosters: Rosters,
+        store: LogStore,
+        data: &Folder,
+        tuning: &Tuning,
+    ) -> io::Result<Self> {
         let workspace = Workspace { folder: data.clone(), max_writes: tuning.late_writes };
         let mut unfinished = Unfinished::load(data)?;
         // A recovery may have gone on from it since.
@@ -131,7 +136,8 @@ impl Salvage {
     /// The writes that it knows of and cannot get just now. An operator may [give them up](Self::give_up).
     pub fn awaited(&self) -> Option<String> {
         let obstacle = self.obstacle.as_ref().map(|(_, keeper, why)| (*keeper, format!(": {why}")));
-        let (keeper, why) = obstacle.or_else(|| Some((self.unfinished.keeper()?, String::new())))?;
+        let (keeper, why) =
+            obstacle.or_else(|| Some((self.unfinished.keeper()?, String::new())))?;
         let awaited = format!("the rest of the writes that {} has kept{why}", self.name(keeper));
         self.keeper_at_work().is_none().then_some(awaited)
     }
@@ -144,7 +150,8 @@ impl Salvage {
 
     /// The span to admit before a head of `now` is reported, while a branch is back only in part.
     pub fn gap(&mut self, now: Time) -> Option<LostSpan> {
-        let given = self.giving.iter().find(|it| it.given_until().is_some() && it.obstacle.is_none());
+        let given =
+            self.giving.iter().find(|it| it.given_until().is_some() && it.obstacle.is_none());
         self.unfinished.gap(now, given.map(|it| it.branch.end))
     }
 
@@ -300,8 +307,13 @@ impl Salvage {
         };
         let (had_begun, fork, end) = (work.restored > 0, work.fork, work.branch.end);
         let branch = (end, work.branch.hole_end);
-        let judge = |head| {
-            Judge { own: own.clone(), head, losses: losses.to_vec(), order: lineages.clone(), fork, branch }
+        let judge = |head| Judge {
+            own: own.clone(),
+            head,
+            losses: losses.to_vec(),
+            order: lineages.clone(),
+            fork,
+            branch,
         };
         if work.advance(now, recorder, (lineages, own.workspace.max_writes), (self.aside, judge)) {
             self.next_poll = now.steady.plus_ms(1);

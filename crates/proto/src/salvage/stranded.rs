@@ -83,7 +83,18 @@ impl Stranded {
         let kind = if first_given.is_some() { Kind::Restored } else { Kind::Given };
         let time = first_given.unwrap_or(time);
         let (logged_at, has_changed, may_repeat) = (position, false, true);
-        Self { position, logged_at, time, tuple, present, origin, kind, note, has_changed, may_repeat }
+        Self {
+            position,
+            logged_at,
+            time,
+            tuple,
+            present,
+            origin,
+            kind,
+            note,
+            has_changed,
+            may_repeat,
+        }
     }
 
     /// The drop of a key that a snapshot lacks, at some point after `time`.
@@ -171,7 +182,11 @@ impl LastWrites {
 
 impl ManyLastWrites {
     pub fn new(workspace: Workspace) -> Self {
-        Self { earliest: LastWrites::default(), runs: Runs::new(workspace.folder.clone()), workspace }
+        Self {
+            earliest: LastWrites::default(),
+            runs: Runs::new(workspace.folder.clone()),
+            workspace,
+        }
     }
 
     /// See [`LastWrites::add_earlier`].
@@ -186,7 +201,8 @@ impl ManyLastWrites {
 
     /// In the order of their keys. It does no work before the first is asked for.
     pub fn take(&mut self) -> Stream<Stranded> {
-        let Self { mut earliest, runs, .. } = std::mem::replace(self, Self::new(self.workspace.clone()));
+        let Self { mut earliest, runs, .. } =
+            std::mem::replace(self, Self::new(self.workspace.clone()));
         let by_key = |one: &Stranded, other: &Stranded| one.tuple.key().cmp(other.tuple.key());
         let all = std::iter::once_with(move || runs.merge(earliest.take_by_key(), by_key));
         let all = all.flatten_ok().map(|write| write?);
@@ -224,7 +240,9 @@ pub(super) fn writes_among(records: impl Iterator<Item = Record>) -> Vec<Strande
             None => Stranded::of(record),
         };
         writes.extend(write.map(|write| match is_loss {
-            true => Stranded { kind: Kind::Standing, has_changed: false, may_repeat: true, ..write },
+            true => {
+                Stranded { kind: Kind::Standing, has_changed: false, may_repeat: true, ..write }
+            }
             false => write,
         }));
     }

@@ -43,7 +43,10 @@ pub(super) struct Judge {
 impl Judge {
     /// Takes them in the order of their keys, and gives them in that of the branch. It gives none if nothing
     /// tells which keys were written again. It may wait for the archive.
-    pub fn judge_all(&self, mut writes: Stream<Stranded>) -> io::Result<Stream<(Stranded, Verdict)>> {
+    pub fn judge_all(
+        &self,
+        mut writes: Stream<Stranded>,
+    ) -> io::Result<Stream<(Stranded, Verdict)>> {
         let Own { rosters, store, workspace, .. } = &self.own;
         let (at_hand, store) = (store.in_passing(), &store.waiting());
         let (pages, (end, hole_end)) = (store.in_passing(), self.branch);
@@ -135,14 +138,17 @@ impl<'a> Since<'a> {
         let mut unchanged = HashMap::from_iter(writes.iter().map(|it| (it.tuple.key(), [None; 2])));
         let mut reader = UnchangedReader::default();
         let steps = stretches.iter().rev().flat_map(|all| {
-            all.clone().step_by(records).map(move |start| start..all.end.min(start + records as u64))
+            all.clone()
+                .step_by(records)
+                .map(move |start| start..all.end.min(start + records as u64))
         });
         for positions in steps {
             for piece in log.changes(&Unchanged::index_key(), positions, usize::MAX)? {
                 let record = log.record(piece.position)?;
                 let Some(write) = reader.read(&record.entry) else { continue };
                 if let Some(last) = unchanged.get_mut(write.tuple.key()) {
-                    let write = Rival::from(Stranded::unchanged(record.position, record.time, write));
+                    let write =
+                        Rival::from(Stranded::unchanged(record.position, record.time, write));
                     last[usize::from(write.kind == Kind::Restored)] = Some(write);
                 }
             }

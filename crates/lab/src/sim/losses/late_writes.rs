@@ -86,7 +86,8 @@ fn late_observations_yield_to_a_feed_that_has_vouched_since_and_otherwise_end_it
         let (state, program) = (trial.sealed_state(), trial.world.cluster.latest_program());
         assert_eq!(state.contains(&trial.tuple("cached(2, 1)")), !has_vouched);
         let lease = state.iter().find(|it| it.table() == trial.tuple("cache(0, 0, 0)").table());
-        let [Some(Value::Int(since)), Some(Value::Int(until)), _] = program.values(lease.unwrap())[..]
+        let [Some(Value::Int(since)), Some(Value::Int(until)), _] =
+            program.values(lease.unwrap())[..]
         else {
             panic!("a lease has three numbers");
         };
@@ -182,7 +183,11 @@ impl Trial {
         }
     }
 
-    fn confirm_batch(&mut self, model: &mut Model, batch: impl IntoIterator<Item = (String, bool)>) {
+    fn confirm_batch(
+        &mut self,
+        model: &mut Model,
+        batch: impl IntoIterator<Item = (String, bool)>,
+    ) {
         let change = |(text, present): (String, bool)| match present {
             true => Change { tuple: self.tuple(&text), present },
             false => self.change(&text, false),

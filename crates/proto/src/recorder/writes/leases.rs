@@ -152,7 +152,8 @@ impl Recorder {
     /// `tuple` has changed. If it is an observation, its feed has not seen that, and must begin another run.
     pub(super) fn end_run_beside(&mut self, tuple: &Tuple) {
         if let Some(Observed::From(feed)) = self.observed(tuple) {
-            let (until, sequence) = self.last_lease(feed).map_or((0, 0), |it| (it.until, it.sequence));
+            let (until, sequence) =
+                self.last_lease(feed).map_or((0, 0), |it| (it.until, it.sequence));
             self.end_run(feed, [self.scribe.time.0.max(until) + 1, until, sequence]);
         }
     }
