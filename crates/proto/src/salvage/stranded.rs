@@ -1,5 +1,6 @@
 //! The writes in blocks that the log has gone on without, and how they are marked once they are restored.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::mem::take;
 
@@ -203,17 +204,22 @@ impl ManyLastWrites {
     pub fn take(&mut self) -> Stream<Stranded> {
         let Self { mut earliest, runs, .. } =
             std::mem::replace(self, Self::new(self.workspace.clone()));
-        let by_key = |one: &Stranded, other: &Stranded| one.tuple.key().cmp(other.tuple.key());
         let all = std::iter::once_with(move || runs.merge(earliest.take_by_key(), by_key));
-        let all = all.flatten_ok().map(|write| write?);
-        Box::new(all.coalesce(|last, earlier| match (last, earlier) {
-            (Ok(mut last), Ok(earlier)) if last.tuple.key() == earlier.tuple.key() => {
+        Box::new(all.flatten_ok().map(|write| write?).peekable().batching(|all| {
+            let mut last = all.next()?;
+            while let Ok(last) = &mut last
+                && let Some(Ok(earlier)) =
+                    all.next_if(|next| next.as_ref().is_ok_and(|it| by_key(it, last).is_eq()))
+            {
                 last.follow(earlier);
-                Ok(Ok(last))
             }
-            two => Err(two),
+            Some(last)
         }))
     }
+}
+
+fn by_key(one: &Stranded, other: &Stranded) -> Ordering {
+    one.tuple.key().cmp(other.tuple.key())
 }
 
 /// The writes in a block, in order. None unless the pages are those of its head.

@@ -150,14 +150,7 @@ fn stage(loss: Loss, seed: u64, max_writes: usize) -> (Trial, NodeId, Model) {
     trial.confirm_batch(&mut model, [("barred(1000)".into(), true)]);
     match loss {
         Loss::Restore => trial.restore_all_but(keeper),
-        Loss::WholeLog => {
-            trial.world.act(Action::Stop(trial.owner, Stop::Kill));
-            trial.run(3_000);
-            trial.world.act(Action::Stop(keeper, Stop::Kill));
-            trial.world.nodes().filter(|&it| it != keeper).for_each(|it| trial.lose_copy_at(it));
-            trial.start_all_but(&[keeper]);
-            trial.tell_to_accept_loss(FormerKeys::MayBeStolen);
-        }
+        Loss::WholeLog => trial.lose_the_log_but_at(keeper),
     }
     trial.await_owner();
     trial.write_at_random(&mut model, 2);

@@ -142,12 +142,7 @@ fn a_log_that_turns_up_after_its_loss_was_accepted_gives_back_its_writes() {
     trial.churn(200);
     trial.confirm(NEW);
     trial.drop_write(DROPPED.into());
-    trial.world.act(Action::Stop(trial.owner, Stop::Kill));
-    trial.run(3_000);
-    trial.world.act(Action::Stop(keeper, Stop::Kill));
-    trial.world.nodes().filter(|&it| it != keeper).for_each(|it| trial.lose_copy_at(it));
-    trial.start_all_but(&[keeper]);
-    trial.tell_to_accept_loss(FormerKeys::MayBeStolen);
+    trial.lose_the_log_but_at(keeper);
     let owner = trial.owner;
     trial.wait(|world| world.is_recording(owner));
     trial.drop_write(REWRITTEN.into());
@@ -163,6 +158,16 @@ fn a_log_that_turns_up_after_its_loss_was_accepted_gives_back_its_writes() {
 }
 
 impl Trial {
+    /// The keeper stays down, and an operator accepts the loss.
+    pub(super) fn lose_the_log_but_at(&mut self, keeper: NodeId) {
+        self.world.act(Action::Stop(self.owner, Stop::Kill));
+        self.run(3_000);
+        self.world.act(Action::Stop(keeper, Stop::Kill));
+        self.world.nodes().filter(|&it| it != keeper).for_each(|it| self.lose_copy_at(it));
+        self.start_all_but(&[keeper]);
+        self.tell_to_accept_loss(FormerKeys::MayBeStolen);
+    }
+
     /// By the owner's own disk.
     fn has_now(&self, text: &str) -> bool {
         let process = self.world.hosts[self.owner.index()].process.as_ref().unwrap();
