@@ -6,7 +6,7 @@ use inquest_log::{Batch, Entry, ResetReason};
 use inquest_roster::{Incarnation, Standing, Time};
 
 use crate::bursts::{ORIGIN, burst, causes, quiet};
-use crate::stage::{ROUTE, Reading, Stage, id};
+use crate::stage::{Conduct, PREFIX, ROUTE, Reading, Stage, id};
 
 /// A line of three, in which `r-1` has just stopped logging.
 struct Absent {
@@ -87,6 +87,39 @@ fn a_route_stands_through_an_absence_and_goes_at_the_return() {
         assert_clean(&answer);
         assert!(causes(&answer).contains(&("r-0", Kind::Retract, ORIGIN)));
         assert!(answer.vertex(1, Kind::Reset).note.as_ref().unwrap().contains("not running"));
+    }
+}
+
+#[test]
+fn a_forged_route_that_outlives_its_offer_at_an_absent_node_names_the_liar() {
+    let mut stage = Stage::new(&[(3, 0, 5), (0, 1, 1), (1, 2, 1)]);
+    stage.nodes[0].conduct = Conduct::Cheap;
+    stage.put(3, ORIGIN);
+    stage.wait(7);
+    stage.nodes[1].is_dead = true;
+    let mut absent = Absent { since: stage.now, stage };
+    absent.pass(7, &[]);
+    absent.stage.retract(3, ORIGIN);
+    absent.stage.flush(3);
+    absent.stage.deliver(3, 0);
+    absent.stage.flush(0);
+    absent.stage.close(2_000);
+    let (node, pattern) = (id(1), absent.stage.pattern(ROUTE));
+    let true_route = absent.stage.pattern(&format!("route({PREFIX}, r-0, 6)"));
+    let subjects = [
+        Subject::Get { node, pattern: pattern.clone() },
+        Subject::Find { pattern },
+        Subject::WhyNot { node, pattern: true_route },
+    ];
+    let questions = subjects.map(|subject| {
+        let mut question = absent.stage.question(subject);
+        question.scope.from = question.scope.to;
+        question
+    });
+    let stage = absent.come_back();
+    for question in questions {
+        let answer = stage.walk(question).1.answer;
+        assert!(answer.faults.iter().map(|it| &it.node).eq(["r-0"]), "{answer:#?}");
     }
 }
 

@@ -10,6 +10,7 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Tuple};
 use inquest_sealed::cap::{Cap, Limits};
 
+use super::Compared;
 use crate::gaps::Gap;
 use crate::prover::{Body, Id, Prover, Vertex};
 
@@ -82,11 +83,16 @@ impl Prover<'_> {
         if !self.forward || self.wanted.is_empty() {
             starts.extend(new.clone().filter_map(|at| self.unfollowed(at)).flatten());
             if trace.traced.is_none() {
-                starts.extend(self.listed_changes().chain(self.superseded_beliefs()));
+                starts.extend(self.listed_changes());
+                if !self.held.is_empty() {
+                    starts.extend(self.superseded_beliefs(0, None));
+                }
             }
         }
         for (at, absence, stood) in std::mem::take(&mut trace.absences) {
+            let compared = self.compared.len();
             self.check_relied_on(at, absence, dead_ends);
+            starts.extend(self.superseded_beliefs(compared, Some(at)));
             // On a path through a large fleet, only the end of the window counts.
             let earlier = absence.once_relied_on.iter();
             let earlier = earlier.filter(|_| stood.is_none() || self.root == Some(at));
@@ -205,15 +211,23 @@ impl Prover<'_> {
         })
     }
 
-    /// The beliefs under the listed tuples that their senders had moved on from. The check of a sender's
-    /// state at the asked time says nothing of those.
-    fn superseded_beliefs(&self) -> impl Iterator<Item = Unshown> {
-        let accounts = self.compared.iter().take_while(|_| !self.held.is_empty());
-        accounts.filter(|it| it.waiting.is_some()).flat_map(|compared| {
-            let account = compared.beliefs;
-            let relied = account.records.iter().filter(|it| it.is_relied_on);
-            relied.map(|it| Unshown::at(account.node, it.at.before, None))
-        })
+    /// The beliefs that checked states rest on, in the accounts from the `first` on, unless their senders are shown to
+    /// stand by them. The check of a sender's state at the asked time says nothing of a send that it has moved on from.
+    fn superseded_beliefs(&mut self, first: usize, under: Option<usize>) -> Vec<Unshown> {
+        let mut beliefs = Vec::new();
+        for at in first..self.compared.len() {
+            let Compared { beliefs: account, waiting, .. } = self.compared[at];
+            let end = account.span[1];
+            // Without a session, as while its node is down, nothing tells what is on its way.
+            let is_current = account.relied_on.is_none()
+                || waiting.is_none()
+                    && self
+                        .session(account, end, under)
+                        .is_some_and(|it| it.plain(end.time).is_some());
+            let relied = account.records.iter().filter(|it| !is_current && it.is_relied_on);
+            beliefs.extend(relied.map(|it| Unshown::at(account.node, it.at.before, under)));
+        }
+        beliefs
     }
 
     /// Checks a record that the answer has no place for, and keeps the faults and gaps.
