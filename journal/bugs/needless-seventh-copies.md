@@ -45,4 +45,4 @@ The judge knows the case only in a record with an overload or a quarantine, and 
 
 Random outages in memory found another case, with messages delayed by up to 150 ms. Two nodes at a time go down, and a log gets a seventh copy although three of its keepers run.
 It is not traced. By reading, an owner gives a former spare only 200 ms to answer, asks a dismissed one ever more seldom, and forgets its spares when it restarts.
-`known_issue_outages_of_two_nodes_at_a_time_leave_at_most_six_copies` shows it.
+It was [the first of these](a-quicker-spare-took-the-turn.md).

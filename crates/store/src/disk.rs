@@ -7,8 +7,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
-/// The most space that [`Disk::has_room`] holds back.
-const MAX_RESERVE_BYTES: u64 = 1 << 30;
+use crate::Space;
 
 /// A file system. A change to a directory is durable only after [`Disk::sync_directory`].
 pub trait Disk: Send + Sync {
@@ -24,12 +23,7 @@ pub trait Disk: Send + Sync {
     /// Holds a directory until the guard is dropped or the process ends. Fails with
     /// [`io::ErrorKind::WouldBlock`] while another holds it.
     fn lock(&self, directory: &Path) -> io::Result<Box<dyn Any + Send + Sync>>;
-    /// Whether there is space beyond a reserve, which a node keeps for its own log.
-    fn has_room(&self, directory: &Path) -> bool;
-    /// Whether a tenth of the disk is free.
-    fn has_ample_room(&self, directory: &Path) -> bool {
-        self.has_room(directory)
-    }
+    fn space(&self, directory: &Path) -> Space;
 }
 
 /// An open file. A power loss may keep any of the sectors written since the last sync.
@@ -84,16 +78,11 @@ impl Disk for RealDisk {
         }
     }
 
-    fn has_room(&self, directory: &Path) -> bool {
-        rustix::fs::statvfs(directory).map_or(true, |space| {
-            let reserve =
-                (space.f_blocks.saturating_mul(space.f_frsize) / 20).min(MAX_RESERVE_BYTES);
-            space.f_bavail.saturating_mul(space.f_frsize) >= reserve
+    fn space(&self, directory: &Path) -> Space {
+        rustix::fs::statvfs(directory).map_or(Space::UNLIMITED, |it| Space {
+            free_bytes: it.f_bavail.saturating_mul(it.f_frsize),
+            total_bytes: it.f_blocks.saturating_mul(it.f_frsize),
         })
-    }
-
-    fn has_ample_room(&self, directory: &Path) -> bool {
-        rustix::fs::statvfs(directory).map_or(true, |space| space.f_bavail >= space.f_blocks / 10)
     }
 }
 

@@ -119,7 +119,7 @@ impl FleetShelf {
         let _writing = self.0.writing.lock();
         let next = || self.0.contents.read().unwritten.values().next().cloned();
         while let Some(Volume { reference, bytes }) = next() {
-            if !self.0.data.has_room() {
+            if !self.0.data.space().has_room() {
                 return Err(io::ErrorKind::StorageFull.into());
             }
             let folder = self.folder().map_or_else(|| self.0.data.subfolder(FOLDER), Ok)?;
@@ -134,7 +134,7 @@ impl FleetShelf {
 
     /// Whether there is room for what only fills a gap.
     pub fn has_ample_room(&self) -> bool {
-        self.0.data.has_ample_room()
+        self.0.data.space().is_ample()
     }
 
     pub fn has(&self, volume: &VolumeRef) -> bool {

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crate::{Disk, DiskFile, RealDisk};
+use crate::{Disk, DiskFile, RealDisk, Space};
 
 /// A directory that this process alone may use. Cheap to clone; the last clone releases it.
 #[derive(Clone)]
@@ -85,14 +85,8 @@ impl Folder {
         .map_err(self.failed("remove", name))
     }
 
-    /// See [`Disk::has_room`].
-    pub(crate) fn has_room(&self) -> bool {
-        self.disk.has_room(&self.path)
-    }
-
-    /// See [`Disk::has_ample_room`].
-    pub(crate) fn has_ample_room(&self) -> bool {
-        self.disk.has_ample_room(&self.path)
+    pub(crate) fn space(&self) -> Space {
+        self.disk.space(&self.path)
     }
 
     /// Durable only after [`Folder::sync`].

@@ -16,6 +16,7 @@ mod memory;
 mod scratch;
 mod segment;
 mod shelf;
+mod space;
 
 pub use block::{Label, MAX_BLOCK_BYTES, SignedBlock};
 pub use catalog::{Catalog, CatalogWriter, Frame, MAX_CATALOG_BYTES, Ranges};
@@ -28,3 +29,4 @@ pub use memory::{DiskFault, MemoryDisk};
 pub use scratch::Scratch;
 pub use segment::SEGMENT_BLOCKS;
 pub use shelf::Shelf;
+pub use space::{Purpose, Space};

@@ -21,6 +21,7 @@ mod loose;
 mod parity;
 mod read;
 mod rebuild;
+mod room;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Disk, DiskFile, Folder};
+use crate::{Disk, DiskFile, Folder, Space};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -40,6 +40,7 @@ struct State {
     /// The reads that fail, counted from the next.
     failing_reads: Range<u64>,
     full: bool,
+    capacity_bytes: Option<u64>,
     syncs: u64,
 }
 
@@ -70,6 +71,7 @@ impl MemoryDisk {
             planned: None,
             failing_reads: 0..0,
             full: false,
+            capacity_bytes: None,
             syncs: 0,
         })))
     }
@@ -106,6 +108,11 @@ impl MemoryDisk {
     /// While the disk is full, a write that makes a file longer stops part of the way.
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
+    }
+
+    /// The disk reports this size from now on. It still takes every write unless it is [full](Self::set_full).
+    pub fn set_capacity(&self, bytes: u64) {
+        self.0.lock().capacity_bytes = Some(bytes);
     }
 
     /// Flips a bit of a non-zero byte in some file whose path contains `part`, if there is one.
@@ -254,8 +261,12 @@ impl Disk for MemoryDisk {
         Ok(Box::new(()))
     }
 
-    fn has_room(&self, _: &Path) -> bool {
-        !self.0.lock().full
+    fn space(&self, _: &Path) -> Space {
+        let state = self.0.lock();
+        let (is_full, capacity_bytes) = (state.full, state.capacity_bytes);
+        drop(state);
+        let sized = |bytes| Space { free_bytes: bytes, total_bytes: bytes }.less(self.bytes());
+        capacity_bytes.map_or(Space::UNLIMITED, sized).less(if is_full { u64::MAX } else { 0 })
     }
 }
 

@@ -14,7 +14,7 @@ use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
 
 use crate::cold::Workshop;
 use crate::segment::Segment;
-use crate::{Archived, DiskFile, Folder, LogStore};
+use crate::{Archived, DiskFile, Folder, LogStore, Space};
 
 const INHERITED_FILE: &str = "inherited";
 const MAX_OPEN_SEGMENTS: usize = 64;
@@ -114,12 +114,11 @@ impl Shelf {
 
     /// Whether the disk has space for copies, beyond what is held back for the node's own log.
     pub fn has_room(&self) -> bool {
-        self.folder.has_room()
+        self.folder.space().has_room()
     }
 
-    /// See [`Disk::has_ample_room`](crate::Disk::has_ample_room).
-    pub fn has_ample_room(&self) -> bool {
-        self.folder.has_ample_room()
+    pub fn space(&self) -> Space {
+        self.folder.space()
     }
 }
 

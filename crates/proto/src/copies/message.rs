@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use inquest_check::seal::Excerpt;
 use inquest_log::{Head, MAX_CONTENT_BYTES, Packed, PageId, PageRef};
 use inquest_roster::{Never, NodeId, Signed};
@@ -87,6 +88,16 @@ pub enum CopyMessage {
     Sealed(Arc<Excerpt>),
     /// "I keep blocks under a former key of yours, and this seals one." That release drops this too.
     SealedStray(Arc<Excerpt>),
+    /// "How many bytes does a whole copy of this node's log take?" Release 0.6.0 drops this and all below.
+    AskSize(NodeId),
+    Size(NodeId, u64),
+    /// "I keep your recent blocks, and have no room for a whole copy, which takes so many bytes."
+    Cramped(u64),
+    /// "Do you have room for a copy of my log, which takes so many bytes?" Answered only if so.
+    AskRoom(u64),
+    HasRoom,
+    /// Every node drops it. It is not bulk, so that the challenge after it tells how long it took to come.
+    Ballast(Bytes),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -142,6 +153,7 @@ impl CopyMessage {
         match self {
             Self::Holding(_) | Self::Decline | Self::Tail(_) | Self::Sample(_) => true,
             Self::Claimed(..) | Self::Stray(_) | Self::SealedStray(_) => true,
+            Self::Cramped(_) | Self::HasRoom => true,
             Self::Fetched(fetch, _) | Self::Pages(fetch, ..) => fetch.recovering,
             _ => false,
         }

@@ -6,12 +6,14 @@ mod challenge;
 mod overload;
 mod parting;
 mod promise;
+mod relief;
 mod reserve;
 mod reunion;
 mod seals;
 mod size;
 mod spares;
 mod spread;
+mod uplink;
 
 use std::io;
 
@@ -248,8 +250,14 @@ impl Replicator {
                 self.candidates[rank].answered(now);
                 self.enlist_and_release(now, out);
             }
+            CopyMessage::Cramped(bytes) => self.cramped(now, rank, bytes, out),
+            CopyMessage::HasRoom => self.has_room(now, rank),
             CopyMessage::Decline => {
                 self.brake.declined(self.candidates[rank].declined(now));
+            }
+            CopyMessage::Sample(_) if self.brake.uplink.sampled(now, from) => {
+                self.candidates[rank].answered(now);
+                self.enlist_and_release(now, out);
             }
             CopyMessage::Sample(packed) => {
                 let page = packed.and_then(|packed| Page::unpack(&packed).ok());
@@ -279,6 +287,7 @@ impl Replicator {
             .for_each(|candidate| candidate.review(now, late_ms, patience_ms));
         self.review_spread(now, out);
         self.note_shortage(now);
+        self.review_uplink(now);
         self.cope_with_lag(now, out);
         self.enlist_and_release(now, out);
         if self.spares_from(now).is_some() {
@@ -358,18 +367,25 @@ impl Replicator {
         for rank in 0..self.candidates.len() {
             let surplus = self.candidates[rank].is_enlisted() && self.is_surplus(rank);
             let candidate = &self.candidates[rank];
-            let has_place = counted.count < wanted && counted.has_place_for(candidate);
+            let has_place = counted.count < wanted
+                && counted.has_place_for(candidate)
+                && !self.is_relieved(candidate);
             let fits = has_place && enlisted < MAX_ENLISTED && candidate.is_ready(now);
             let returns =
                 fits && self.may_return(candidate, now) || self.would_spread(candidate, now);
             // Spares that have had no room would otherwise take turns, ahead of one that has some.
             let yields = self.candidates[rank].was_full()
                 && self.candidates[rank..].iter().any(|it| it.is_ready(now) && !it.was_full());
+            let is_wanted = fits && !yields && spares_from.is_some_and(|from| rank >= from);
+            let has_copy = self.candidates[rank].has_copy(now);
+            let is_new =
+                !returns && is_wanted && (has_copy || self.may_load_uplink(now, rank, out));
             let candidate = &mut self.candidates[rank];
             if returns {
                 candidate.enlist(now, self.head.blocks);
-            } else if fits && !yields && spares_from.is_some_and(|from| rank >= from) {
-                self.brake.enlisted_spare(candidate.has_copy(now));
+            } else if is_new {
+                self.brake.enlisted_spare(has_copy);
+                self.brake.uplink.enlisted_spare(now);
                 candidate.enlist(now, self.head.blocks);
                 spares_from = self.spares_from(now);
             } else if surplus && !self.promise.names(candidate.node) {
@@ -430,7 +446,7 @@ impl Replicator {
         };
         let mut holders: Vec<_> =
             candidates.iter().filter(|candidate| candidate.held() >= blocks).collect();
-        holders.sort_by_key(|candidate| !candidate.is_settled());
+        holders.sort_by_key(|candidate| (!candidate.is_settled(), candidate.is_cramped()));
         let holders = self.choose(holders.into_iter().copied());
         let Some(head) = head.filter(|head| head.incarnation == tail.incarnation) else { return };
         if self

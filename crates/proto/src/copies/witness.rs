@@ -33,7 +33,7 @@ use inquest_check::{Certified, Cluster, Evidence};
 use inquest_log::{Head, PageRef};
 use inquest_roster::{COPIES, Incarnation, NodeId, Time};
 use inquest_seal::expiry_ms;
-use inquest_store::{LogStore, Shelf, SignedBlock};
+use inquest_store::{LogStore, Purpose, Shelf, SignedBlock};
 
 use super::{CopyMessage, Fetch, Grown};
 use crate::Tuning;
@@ -237,6 +237,22 @@ impl Witness {
                     replica.asked_to_vouch(from, span, context);
                 });
             }
+            CopyMessage::AskRoom(bytes) => {
+                let held = self.replicas.get_mut(&from).map_or(0, |it| it.held_bytes(now));
+                let space = self.shelf.space().less(self.backfill.claimed_beside(from, now));
+                let fits = space.fits(Purpose::CopyHistory, held, bytes.saturating_sub(held));
+                fits.then_some(CopyMessage::HasRoom)
+            }
+            CopyMessage::AskSize(owner) => {
+                return self.with_replica(owner, now, out, |replica, context| {
+                    replica.asked_for_size(from, context);
+                });
+            }
+            CopyMessage::Size(owner, bytes) => {
+                return self.with_replica(owner, now, out, |replica, context| {
+                    replica.told_size(from, bytes, context);
+                });
+            }
             CopyMessage::Vouched(span) => {
                 self.refill.former_duties.vouched(from, &span);
                 return self.with_replica(span.owner, now, out, |replica, context| {
@@ -370,8 +386,13 @@ impl Witness {
         }
         let tail = self.shelf.pages(owner).and_then(|log| Some(log.head()?.body));
         if gone && self.admit(owner, now) {
-            self.with_replica(owner, now, out, |replica, context| replica.adopt(from, context));
-            return Some(CopyMessage::Adopted(owner, tail));
+            let mut is_cramped = false;
+            self.with_replica(owner, now, out, |replica, context| {
+                replica.adopt(from, context);
+                is_cramped = replica.is_cramped(context);
+            });
+            // Silence sends the keepers on to the next in line.
+            return (!is_cramped).then_some(CopyMessage::Adopted(owner, tail));
         }
         // One that has no room for more still has its copy, and needs no replacing.
         let sealed = self.seal.as_ref().and_then(|(seal, _)| seal.row(owner));
@@ -522,7 +543,7 @@ impl Witness {
 
     /// It takes one core, or one for each copy while a refill has to wait for it.
     fn compact(&mut self, now: Time, out: &mut Vec<WitnessOutput>) {
-        let most = if self.shelf.has_ample_room() { 1 } else { COPIES };
+        let most = if self.shelf.space().is_ample() { 1 } else { COPIES };
         self.with_context(now, out, |replicas, _, context| {
             let mut running = replicas.values().filter(|it| it.is_compacting()).count();
             for replica in replicas.values_mut().filter(|it| !it.is_compacting()) {

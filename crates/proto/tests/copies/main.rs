@@ -10,7 +10,9 @@ mod overload;
 mod racks;
 mod refills;
 mod rollbacks;
+mod room;
 mod spares;
+mod uplink;
 
 use fleet::Fleet;
 

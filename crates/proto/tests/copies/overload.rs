@@ -419,8 +419,7 @@ fn spares_that_stay_full_do_not_keep_taking_the_turn_of_one_with_room() {
 
 /// Three of any five keepers run throughout, so no sixth is needed.
 #[test]
-#[should_panic(expected = "7 copies of one log")]
-fn known_issue_outages_of_two_nodes_at_a_time_leave_at_most_six_copies() {
+fn outages_of_two_nodes_at_a_time_leave_at_most_six_copies() {
     for seed in 0..8 {
         let (mut fleet, mut random) = (running(10, seed), ChaCha8Rng::seed_from_u64(seed));
         // Messages are delayed, and none is lost.

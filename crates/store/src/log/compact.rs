@@ -56,12 +56,12 @@ impl LogStore {
 
     /// See [`Shelf::has_room`](crate::Shelf::has_room).
     pub fn has_room(&self) -> bool {
-        self.0.folder.has_room()
+        self.space().has_room()
     }
 
     /// Whether the disk is so full that more old blocks should wait for that.
     pub fn should_compact_first(&self) -> bool {
-        self.may_compact() && !self.0.folder.has_ample_room()
+        self.may_compact() && !self.space().is_ample()
     }
 
     /// Compacts those files, the newest first, in about `max_bytes` of memory at most. That takes minutes

@@ -14,6 +14,7 @@ const MAX_BYTES: usize = 32_000_000;
 pub(super) struct Backlog {
     blocks: VecDeque<(u64, usize)>,
     bytes: usize,
+    copied_bytes: u64,
 }
 
 impl Backlog {
@@ -26,7 +27,17 @@ impl Backlog {
     pub fn release(&mut self, blocks: u64) {
         while let Some((_, bytes)) = self.blocks.pop_front_if(|(number, _)| *number < blocks) {
             self.bytes -= bytes;
+            self.copied_bytes += bytes as u64;
         }
+    }
+
+    /// How much has been released so far.
+    pub fn copied_bytes(&self) -> u64 {
+        self.copied_bytes
+    }
+
+    pub fn added_bytes(&self) -> u64 {
+        self.copied_bytes + self.bytes as u64
     }
 }
 

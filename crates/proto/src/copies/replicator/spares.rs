@@ -33,10 +33,13 @@ impl Replicator {
     /// So a change of witness never leaves fewer whole copies, nor all in one rack.
     pub(super) fn is_surplus(&self, rank: usize) -> bool {
         let this = &self.candidates[rank];
-        let is_as_good =
-            |it: &Candidate| it.keeps_up() && (it.has_whole_log() || !this.has_whole_log());
+        let is_as_good = |it: &Candidate| {
+            it.keeps_up()
+                && (it.has_whole_log() || !this.has_whole_log())
+                && (!it.is_cramped() || this.is_cramped())
+        };
         let able = self.candidates.iter().filter(|it| it.node == this.node || is_as_good(it));
-        !self.choose(able).contains(&this.node)
+        !self.choose(able).contains(&this.node) || self.is_relieved(this)
     }
 
     pub(super) fn note_shortage(&mut self, now: Time) {

@@ -1,7 +1,8 @@
 //! How a copy ends: it expires, or it is deleted once it is surplus.
 //!
 //! The owner's word is not enough for that, or a liar could have its correct keepers forget its past.
-//! Three keepers that are chosen before this one must each say that they hold all of the copy.
+//! Three keepers that are chosen before this one must each say that they hold all of the copy. For a spare
+//! that is short of room and deletes only old blocks, the owner may be one of the three.
 
 use std::ops::Range;
 
@@ -9,7 +10,7 @@ use inquest_check::Certified;
 use inquest_log::{Head, Log};
 use inquest_roster::{COPIES, NodeId, Time};
 use inquest_seal::expiry_ms;
-use inquest_store::{LogStore, SignedBlock};
+use inquest_store::{LogStore, Purpose, SignedBlock};
 
 use super::Context;
 use super::ageing::aged_until;
@@ -20,6 +21,8 @@ use crate::copies::{CopyMessage, Span};
 const LINGER_MS: u64 = 60_000;
 /// The time between two inquiries doubles up to this.
 const MAX_PAUSE_MS: u64 = 600_000;
+/// Neither holds while the disk is short of room.
+const PRESSED_PAUSE_MS: u64 = 5_000;
 const SEAL_AGE_MS: u64 = 10_000;
 /// Of a copy in more runs than this, the oldest are asked about as one.
 const MAX_SPANS: usize = 16;
@@ -28,13 +31,15 @@ const MAX_SPANS: usize = 16;
 pub(super) struct Surplus {
     since: Time,
     next_inquiry: Time,
+    last_inquiry: Time,
     /// Who has yet to vouch for which part of the copy.
     awaited: Vec<(NodeId, Span)>,
 }
 
 impl Surplus {
     pub fn new(now: Time) -> Self {
-        Self { since: now, next_inquiry: now.plus_ms(LINGER_MS), awaited: Vec::new() }
+        let next_inquiry = now.plus_ms(LINGER_MS);
+        Self { since: now, next_inquiry, last_inquiry: Time(0), awaited: Vec::new() }
     }
 
     /// For a spare that may have the seventh copy.
@@ -49,11 +54,11 @@ impl Surplus {
         keepers: Option<Vec<NodeId>>,
         context: &mut Context,
     ) {
-        let Some(tail) = store.tail().filter(|_| context.now >= self.next_inquiry) else { return };
+        let Some(tail) = store.tail().filter(|_| self.is_due(store, context.now)) else { return };
         let Some(seal) = context.recent_seal(SEAL_AGE_MS) else { return };
-        self.next_inquiry = context.now.plus_ms(context.now.ms_since(self.since).min(MAX_PAUSE_MS));
+        self.put_off(context.now);
         let Some(row) = seal.row(store.owner()) else { return };
-        let spans = spans_of(store, tail.head.body);
+        let head = tail.head.body;
         if tail.head.incarnation != row.head.incarnation {
             // This node is offered no more blocks, so only the owner can see that it has left these.
             let block = Box::new(SignedBlock { label: tail, pages: Vec::new() });
@@ -64,14 +69,36 @@ impl Surplus {
         let line = duties.witness_line(store.owner());
         let able = line.filter(|node| *node == context.me || keepers.contains(node));
         let chosen = duties.choose_keepers(store.owner(), able);
-        if let Some(spans) =
-            spans.filter(|_| chosen.len() == COPIES && !chosen.contains(&context.me))
-        {
-            let of = |&keeper| spans.iter().map(move |&span| (keeper, span));
-            self.awaited = keepers.iter().flat_map(of).collect();
-            for &(keeper, span) in &self.awaited {
-                context.send(keeper, CopyMessage::AskSpan(span));
-            }
+        if chosen.len() == COPIES && !chosen.contains(&context.me) {
+            self.ask(store, head, &keepers, context);
+        }
+    }
+
+    /// Asks these nodes, wherever they are in line.
+    pub fn inquire_of(&mut self, store: &LogStore, keepers: &[NodeId], context: &mut Context) {
+        if let Some(tail) = store.head().filter(|_| self.is_due(store, context.now)) {
+            self.put_off(context.now);
+            self.ask(store, tail.body, keepers, context);
+        }
+    }
+
+    fn is_due(&self, store: &LogStore, now: Time) -> bool {
+        let is_pressed = || !store.space().fits(Purpose::KeepHistory, u64::MAX, 0);
+        now >= self.next_inquiry
+            || now.ms_since(self.last_inquiry) >= PRESSED_PAUSE_MS && is_pressed()
+    }
+
+    fn put_off(&mut self, now: Time) {
+        self.next_inquiry = now.plus_ms(now.ms_since(self.since).min(MAX_PAUSE_MS));
+        self.last_inquiry = now;
+    }
+
+    fn ask(&mut self, store: &LogStore, head: Head, keepers: &[NodeId], context: &mut Context) {
+        let Some(spans) = spans_of(store, head) else { return };
+        let of = |&keeper| spans.iter().map(move |&span| (keeper, span));
+        self.awaited = keepers.iter().flat_map(of).collect();
+        for &(keeper, span) in &self.awaited {
+            context.send(keeper, CopyMessage::AskSpan(span));
         }
     }
 

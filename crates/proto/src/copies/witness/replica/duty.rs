@@ -110,7 +110,7 @@ impl Replica {
     pub fn asked_to_vouch(&mut self, asker: NodeId, span: Span, context: &mut Context) {
         let keeps = match span.is_whole() {
             true => self.has_all_up_to(&span.head, context),
-            false => self.is_on_duty() && span.is_in(&self.store),
+            false => (self.is_on_duty() || span.owner == context.me) && span.is_in(&self.store),
         };
         if keeps {
             context.send(asker, CopyMessage::Vouched(span));
@@ -134,6 +134,7 @@ impl Replica {
     }
 
     pub fn vouched(&mut self, keeper: NodeId, span: &Span, context: &mut Context) {
+        self.shed_if_vouched(keeper, span, context);
         let surplus = match &mut self.duty {
             Duty::Released(surplus) => Some(surplus),
             Duty::Orphan(orphan) => orphan.surplus.as_mut(),
