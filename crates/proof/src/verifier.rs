@@ -38,7 +38,7 @@ pub struct Verifier {
     pub relied_on: Mutex<foldhash::HashSet<NodeId>>,
     /// By node.
     pub(crate) doubts: HashMap<NodeId, Vec<Doubt>>,
-    /// Whether the notaries are known to have sealed two histories, and no era has followed yet.
+    /// Whether the notaries are known to have lost seals, and no era has followed yet.
     pub is_rolled_back: bool,
     /// The nodes of which the asker could not learn whether they have admitted a loss.
     pub unknown_losses: BTreeSet<NodeId>,

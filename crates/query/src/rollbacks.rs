@@ -5,7 +5,7 @@ use inquest_net::{CallError, Client, Refusal, Request, Response};
 use inquest_roster::{NodeId, Rosters};
 use inquest_seal::{Halt, Rollback, Sealing};
 
-/// One node's word on whether the notaries have sealed two histories in this era.
+/// One node's word on whether the notaries have lost seals of this era.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Testimony {
     Nothing,
@@ -21,7 +21,7 @@ impl Testimony {
         };
         if halting.into_iter().chain(&sealing.conflict).any(|it| it.is_proven(rosters)) {
             Self::Proven
-        } else if matches!(sealing.halt, Some(Halt::Conflict(_) | Halt::WentBack(_))) {
+        } else if sealing.halt.as_ref().is_some_and(|it| *it != Halt::AwaitsEra) {
             Self::Claimed
         } else {
             Self::Nothing

@@ -188,6 +188,7 @@ async fn a_rollback_makes_answers_partial_by_one_proof_or_more_claims_than_may_b
     let forgery: Says = |it| Halt::Conflict(Conflict([it.0[0].clone(), it.0[0].clone()]).into());
     let claim: Says = |_| Halt::WentBack(Vec::new());
     let wait: Says = |_| Halt::AwaitsTable { height: 2, time: Time(10) };
+    let marked: Says = |_| Halt::Marked { sound: 1, needed: 2 };
     // The others reply, and so are all heard.
     let manners = [IGNORANT, IGNORANT, IGNORANT, taking(NEVER, NEVER), taking(NEVER, NEVER)];
     for (says, halted, is_partial) in [
@@ -195,7 +196,9 @@ async fn a_rollback_makes_answers_partial_by_one_proof_or_more_claims_than_may_b
         (forgery, 1, false),
         (claim, 1, false),
         (claim, 2, true),
-        (wait, 3, false),
+        (wait, 1, false),
+        (wait, 3, true),
+        (marked, 3, true),
     ] {
         let sealing = |number, conflict: &Conflict| Sealing {
             halt: (number < halted).then(|| says(conflict)),
