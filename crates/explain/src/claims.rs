@@ -7,7 +7,7 @@ use inquest_lookups::{
     Finding, LogQuery, Observation, ObservedQuery, Task, TrailFinding, TrailQuery, WhyNotFinding,
     WhyNotQuery,
 };
-use inquest_proof::{Body, DeadEnds, Draft, Id, Link};
+use inquest_proof::{Body, DeadEnds, Draft, Gap, Id, Link, Prover};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::Pattern;
 use inquest_sealed::answer::{self, Kind, Status, parse_event_id};
@@ -24,11 +24,11 @@ type Places<'a> = HashMap<&'a str, usize>;
 
 impl<'w> Graph<'w> {
     pub fn draft_from(&mut self, saved: &Answer) -> Claimed {
-        let places = self.add_claimed(saved);
+        let (places, gaps) = Prover::optional(self, |it| it.add_claimed(saved));
         self.root = saved.root.as_deref().and_then(|id| places.get(id).copied());
         // These are about vertices, and not about the question.
         let first = self.vertices.first().map(|_| 0);
-        self.gaps.iter_mut().for_each(|gap| gap.under = gap.under.or(first));
+        self.gaps.extend(gaps.into_iter().map(|gap| Gap { under: gap.under.or(first), ..gap }));
         if !self.is_about_observations() {
             self.list();
         }
@@ -76,10 +76,11 @@ impl<'w> Graph<'w> {
         self.check_changed_state();
         self.check_facts(draft.stood);
         // These look for liars beyond the vertices, and an earlier release may not have read so far.
-        let earlier = self.gaps.len();
-        self.trace(&draft.dead_ends);
-        self.check_directories_once();
-        self.gaps.extract_if(earlier.., |gap| gap.lacks_pages()).for_each(drop);
+        let ((), gaps) = Prover::optional(self, |it| {
+            it.trace(&draft.dead_ends);
+            it.check_directories_once();
+        });
+        self.gaps.extend(gaps.into_iter().filter(|gap| !gap.lacks_pages()));
         let bursts = saved.bursts.iter().flatten().chain(&saved.net_change);
         let causes = saved.root_causes.iter().chain(bursts.flat_map(|it| &it.causes)).unique();
         let causes = causes.filter_map(|it| places.get(&**it).copied()).collect();

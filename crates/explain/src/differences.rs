@@ -341,7 +341,7 @@ impl<'w> Graph<'w> {
         aside.expand_from(0);
         let trail = first.map(|first| aside.trail_from(first)).unwrap_or_default();
         let is_whole = aside.wanted.is_empty();
-        self.wanted.append(&mut aside.wanted);
+        self.take_over(&mut aside);
         self.read.extend(&aside.read);
         is_whole.then_some((aside, trail))
     }

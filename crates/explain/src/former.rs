@@ -1,7 +1,7 @@
 //! In a large fleet, a why-not shows one path to each cause, and not the trail of the change that ended its
 //! tuple. Both ends of each link on such a path are read anyway, so they are compared for that time too.
 
-use inquest_proof::{Gap, Id};
+use inquest_proof::Id;
 use inquest_sealed::{FaultKind, Subject};
 use itertools::Itertools;
 
@@ -31,7 +31,7 @@ impl Graph<'_> {
             aside.verify_span(node, keys, from, to, None);
         }
         self.wanted.append(&mut aside.wanted);
-        self.gaps.extend(aside.gaps.into_iter().filter(Gap::lacks_pages));
+        self.gaps.extend(aside.gaps.iter().filter(|it| it.lacks_pages()).cloned());
         for &(ref fault, evidence, under) in aside.faults.iter() {
             if fault.kind == FaultKind::Lied && !self.has_lied(fault.node) {
                 self.admit(evidence, under);

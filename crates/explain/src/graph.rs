@@ -83,6 +83,12 @@ impl<'w> Deref for Graph<'w> {
     }
 }
 
+impl<'w> AsMut<Prover<'w>> for Graph<'w> {
+    fn as_mut(&mut self) -> &mut Prover<'w> {
+        &mut self.prover
+    }
+}
+
 impl DerefMut for Graph<'_> {
     fn deref_mut(&mut self) -> &mut Self::Target {
         &mut self.prover

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use foldhash::HashSet;
 use inquest_proof::{CutOffs, Gap, GapReason, Prover};
 use inquest_roster::{NodeId, Time};
 use itertools::Itertools;
@@ -49,15 +48,6 @@ impl<'w> Graph<'w> {
         let asked = self.members.iter().copied().chain(self.question.subject.about().0);
         let all = gaps.map(|gap| gap.node).chain(shown.map(|it| it.id.node())).chain(asked);
         all.filter(|&node| self.cut_off_since(node).is_some()).collect()
-    }
-
-    /// Leaves a wary build with true gaps alone. One that has not come to them stays partial.
-    pub fn finish_cut_offs(&mut self) {
-        self.gaps.retain(|gap| gap.reason != GapReason::CutOff);
-        let listed: HashSet<_> =
-            self.gaps.iter().filter(|it| it.retry()).map(|it| it.node).collect();
-        let inherited = std::mem::take(&mut self.cut_offs.inherited);
-        self.gaps.extend(inherited.into_iter().filter(|gap| !listed.contains(&gap.node)));
     }
 
     /// The members that the answer has done without, each with the time since which it was silent.

@@ -72,7 +72,7 @@ impl Graph<'_> {
         let mut answer = Answer {
             version: ANSWER_VERSION,
             question: self.asked(),
-            complete: self.gaps.is_empty(),
+            complete: self.checked.is_complete(&self),
             root: self.root.map(|at| ids[at].clone()),
             root_causes: causes.iter().map(|&at| ids[at].clone()).collect(),
             outcome,

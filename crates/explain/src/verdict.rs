@@ -154,6 +154,7 @@ fn build<'w>(prover: Prover<'w>, retries: &mut Retries) -> Result<Built<'w>, Vec
             graph.run_tests();
         }
     }
+    graph.list_deferred();
     graph.prover.wanted.append(&mut graph.prover.put_aside);
     if !graph.wanted.is_empty() {
         retries.0 = graph.prover.retries;

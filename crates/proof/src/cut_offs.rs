@@ -76,6 +76,15 @@ impl<'w> Prover<'w> {
         self.query(node, query, under)
     }
 
+    /// Leaves a wary build with true gaps alone. One that has not come to them stays partial.
+    pub fn finish_cut_offs(&mut self) {
+        self.gaps.0.retain(|gap| gap.reason != GapReason::CutOff);
+        let listed =
+            BTreeSet::from_iter(self.gaps.iter().filter(|it| it.retry()).map(|it| it.node));
+        let inherited = std::mem::take(&mut self.cut_offs.inherited);
+        self.gaps.extend(inherited.into_iter().filter(|gap| !listed.contains(&gap.node)));
+    }
+
     /// Whether a search of the whole fleet may go on without a node's unsealed end, which it then does.
     pub fn spares(&mut self, node: NodeId, under: Option<usize>) -> bool {
         let is_cut_off = self.cut_off_since(node).is_some();

@@ -1,6 +1,7 @@
 //! Why a part of an answer is missing, and whether asking again may fill it in.
 
 use std::fmt;
+use std::ops::Deref;
 
 use inquest_lookups::{Cut, Loss};
 use inquest_roster::{NodeId, Time};
@@ -13,6 +14,23 @@ pub struct Gap {
     pub node: NodeId,
     pub under: Option<usize>,
     pub reason: GapReason,
+}
+
+/// The gaps of an answer. A search can only add to them: see [`optional`](crate::optional).
+pub struct Gaps(pub(crate) Vec<Gap>);
+
+impl Deref for Gaps {
+    type Target = [Gap];
+
+    fn deref(&self) -> &[Gap] {
+        &self.0
+    }
+}
+
+impl Extend<Gap> for Gaps {
+    fn extend<I: IntoIterator<Item = Gap>>(&mut self, gaps: I) {
+        self.0.extend(gaps);
+    }
 }
 
 /// Where a reason has a field `retry`, that says whether another log, or a later seal, may settle it.
@@ -46,7 +64,7 @@ pub enum GapReason {
     LostPages(LostSpan),
     /// Blocks before this time were past a retention that has been raised since.
     Expired(Time),
-    /// The notaries have sealed two histories, and no operator has recovered from that yet.
+    /// The notaries have lost seals, and no operator has recovered from that yet.
     RolledBack,
     LostSends {
         retry: bool,
@@ -112,7 +130,7 @@ impl Prover<'_> {
         if gap.is_undone_lookup() {
             self.guessed_from.get_or_insert(self.vertices.len());
         }
-        self.gaps.push(gap);
+        self.gaps.0.push(gap);
     }
 
     /// Whether a page was not served, or the asker had no time or memory for it.
@@ -173,10 +191,13 @@ impl fmt::Display for GapReason {
                 return write!(f, "no node has its blocks from {from} to {until}");
             }
             Self::Expired(time) => {
-                return write!(f, "its log before {time} had expired when the retention was raised");
+                return write!(
+                    f,
+                    "its log before {time} had expired when the retention was raised"
+                );
             }
             Self::RolledBack => {
-                "the notaries have sealed two histories, so it may lack writes; run `inquest recover`"
+                "the notaries have lost seals, so it may lack writes; run `inquest recover`"
             }
             Self::LostSends { .. } => "it has lost sends that it had signed",
             Self::LostNotes => "it has lost a part of its log of that time",

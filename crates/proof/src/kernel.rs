@@ -12,6 +12,7 @@
 //! | whatever a step cites is shown, traced to inputs, or a gap            | [`links`], [`trace`]          |
 //! | whatever decides an absence is traced to inputs, or a gap             | [`trace`]                     |
 //! | each listed loss that touches the answer is a gap                     | `losses`                      |
+//! | gaps and faults only grow, and only an answer with no gap is complete | `optional`                    |
 //! | a node is named only with evidence that has been checked              | `prover::faults`              |
 //!
 //! It runs no trials. See [`links`] for what it demands of a link that only a trial shows.
@@ -74,6 +75,9 @@ pub struct Checked {
     edges: Vec<usize>,
     /// Empty until [`Checked::connect`] has been called.
     connected: Vec<bool>,
+    /// Whether every check has been made, and whether [`Checked::connect`] has taken in the evidence since.
+    is_whole: bool,
+    has_evidence: bool,
     limits: Limits,
 }
 
@@ -86,6 +90,7 @@ impl Prover<'_> {
             self.check_facts(draft.stood);
             checked.starts = self.check_question(&draft.starts);
             self.check_links(draft, &mut checked);
+            checked.is_whole = true;
         }
         checked.limits = self.finish_trace(&draft.dead_ends);
         self.check_directories_once();
@@ -134,6 +139,13 @@ impl Checked {
             Trust::Unverified(doubt) => (Status::Unverified, Some(doubt.reason.clone())),
             Trust::Faulty(reason) => (Status::Faulty, Some(reason.clone())),
         }
+    }
+
+    /// Whether nothing is missing that any part of the work has needed.
+    pub fn is_complete(&self, prover: &Prover) -> bool {
+        let lacks_nothing = prover.wanted.is_empty() && prover.put_aside.is_empty();
+        (self.is_whole && self.has_evidence && lacks_nothing)
+            && (prover.gaps.is_empty() && !prover.deferred.has_gaps())
     }
 
     pub fn tried(&self) -> &[Link] {

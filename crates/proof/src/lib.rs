@@ -17,6 +17,7 @@ mod known;
 mod losses;
 mod members;
 mod notes;
+mod optional;
 mod parallel;
 mod prover;
 mod receives;
@@ -34,7 +35,7 @@ pub use self::gaps::{Gap, GapReason};
 pub use self::kernel::{
     CHANGES_BESIDE, CHANGES_IN_HISTORY, Checked, DeadEnds, Draft, Link, under_circles,
 };
-pub use self::notes::{Lookups, Unfiled};
+pub use self::notes::{Lookups, NOTES_WITHHELD, Unfiled};
 pub use self::parallel::map;
 pub use self::prover::{Body, Id, Prover, Trust, Vertex};
 pub use self::receives::{Named, is_prompt};

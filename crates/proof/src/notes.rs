@@ -13,7 +13,7 @@ use inquest_roster::{NodeId, Time};
 use inquest_sealed::notes::{Chain, Chains, Span, Unknown};
 use parking_lot::Mutex;
 
-pub use self::filed::{Lookups, Unfiled};
+pub use self::filed::{Lookups, NOTES_WITHHELD, Unfiled};
 use crate::prover::Prover;
 
 /// What one question has read of the notes. It outlasts a try at the verdict.

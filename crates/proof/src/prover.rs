@@ -18,7 +18,7 @@ use inquest_rules::{Pattern, Program, Tuple};
 use inquest_sealed::meter::FINDING_WORK;
 use inquest_sealed::{Certified, Cluster, KnownLie, Question, Subject};
 
-use self::faults::Faults;
+pub(crate) use self::faults::Faults;
 pub use self::trust::Trust;
 pub(crate) use self::trust::{Doubt, DoubtKind};
 pub use self::vertex::{Body, Id, Vertex};
@@ -26,8 +26,9 @@ use crate::Verifier;
 use crate::cells::Cells;
 use crate::cut_offs::CutOffs;
 use crate::findings::Findings;
-use crate::gaps::{Gap, GapReason};
+use crate::gaps::{GapReason, Gaps};
 use crate::kernel::{Compared, Ledger, Mark};
+use crate::optional::Deferred;
 use crate::retry::Retry;
 use crate::screen::Screening;
 
@@ -65,7 +66,8 @@ pub struct Prover<'w> {
     pub root: Option<usize>,
     /// Where a question without a root starts.
     pub starts: Vec<usize>,
-    pub gaps: Vec<Gap>,
+    pub gaps: Gaps,
+    pub(crate) deferred: Deferred<'w>,
     pub cut_offs: CutOffs,
     /// See [`Prover::doubt_guessed`].
     pub guessed_from: Option<usize>,
@@ -116,10 +118,11 @@ impl<'w> Prover<'w> {
             index: HashMap::default(),
             root: None,
             starts: Vec::new(),
-            gaps: Vec::new(),
+            gaps: Gaps(Vec::new()),
+            deferred: Deferred::default(),
             cut_offs: CutOffs::default(),
             guessed_from: None,
-            faults: Faults::default(),
+            faults: Faults(Vec::new()),
             disproved: Vec::new(),
             rules: cluster.latest_program(),
             changes: None,

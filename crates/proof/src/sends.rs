@@ -79,7 +79,7 @@ impl Prover<'_> {
                 let is_needless = |gap: &mut Gap| {
                     self.forward && matches!(gap.reason, GapReason::LostSends { retry: false })
                 };
-                self.gaps.extract_if(earlier.., is_needless).for_each(drop);
+                self.gaps.0.extract_if(earlier.., is_needless).for_each(drop);
             }
         }
     }

@@ -36,6 +36,11 @@ pub(super) fn judge(saved: &Answer, drawn: &Answer, searched: &Answer, roster: &
         own.get(&**id).is_some_and(|it| !it.is_renewal())
             && found.get(&**id).is_none_or(|it| it.tested.is_none())
     };
+    let has_another_rule = |old: &Vertex| {
+        let is_settled =
+            |it: &Vertex| is_searched || it.rule.is_some() && saved.digest == searched.digest;
+        found.get(&*old.id).is_some_and(|it| is_settled(it) && old.rule != it.rule)
+    };
     let is_alike = causes(saved, &own) == causes(searched, &found)
         && [saved.outcome, Some(Outcome::Unknown)].contains(&searched.outcome);
     if saved.question != drawn.question || saved.seal != drawn.seal {
@@ -56,18 +61,14 @@ pub(super) fn judge(saved: &Answer, drawn: &Answer, searched: &Answer, roster: &
         Match::Revised("limits")
     } else if drawn.drawn.bystanders.iter().any(is_bystander) {
         Match::Revised("causes, of which one made no difference")
+    } else if saved.vertices.iter().any(has_another_rule) {
+        Match::Revised("vertices")
     } else if !is_searched {
         Match::Unsearched
     } else if !drawn.drawn.tried.iter().all(|link| has_link(link, [&own, &found], drawn)) {
         Match::Revised("links")
     } else if !is_alike && !has_other_cures(saved, drawn, searched) {
         Match::Revised("summary")
-    } else if saved
-        .vertices
-        .iter()
-        .any(|old| found.get(&*old.id).is_some_and(|new| old.rule != new.rule))
-    {
-        Match::Revised("vertices")
     } else if !is_alike || shown::leaves_out(saved, &shown(saved, drawn, searched)) {
         Match::Unsearched
     } else {

@@ -61,6 +61,7 @@ fn a_page_that_is_left_out_changes_no_complete_answer() {
         let subjects = [
             Subject::Burst { node, pattern: pattern.clone() },
             Subject::WhyNot { node, pattern: pattern.clone() },
+            Subject::Effects { node: id(0), pattern: Some(pattern.clone()) },
             Subject::History { node: id(1), pattern },
         ];
         for subject in subjects {
@@ -69,8 +70,7 @@ fn a_page_that_is_left_out_changes_no_complete_answer() {
             let whole = stage.walk(question.clone()).1.answer;
             let answers = (0..4).flat_map(|log| without_each_page(&stage, log, question.clone()));
             for answer in answers.filter(|answer| answer.complete) {
-                assert_eq!(answer.digest, whole.digest, "seed {seed}");
-                assert_eq!(answer.is_clean(), whole.is_clean(), "seed {seed}");
+                assert_eq!(Answer { stats: whole.stats, ..answer }, whole, "seed {seed}");
             }
         }
     }

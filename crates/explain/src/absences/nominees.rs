@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
 use foldhash::{HashMap, HashSet};
+use inquest_proof::{Gap, Prover};
 use inquest_roster::{Hash, NodeId, Position, Roster};
 use inquest_rules::{Checkpoint, Model, Pattern, Pin, Program, Tuple};
 use inquest_sealed::Cluster;
@@ -82,11 +83,13 @@ struct Nominating<'w> {
 }
 
 impl<'w> Graph<'w> {
-    /// Also how many of the last gaps are at nodes that are cut off, and so can only add links. None
+    /// Also the gaps at nodes that are cut off, and so can only add links. None
     /// while a finding is wanted.
-    pub(super) fn nominees(&mut self, root: usize, found: &Found) -> Option<(Nominees, usize)> {
+    pub(super) fn nominees(&mut self, root: usize, found: &Found) -> Option<(Nominees, Vec<Gap>)> {
         let (node, asked) = (self.vertices[root].id.node(), self.pattern_of(root)?.clone());
-        let Some(roster) = self.large_fleet(node, &asked) else { return Some((Nominees::All, 0)) };
+        let Some(roster) = self.large_fleet(node, &asked) else {
+            return Some((Nominees::All, Vec::new()));
+        };
         let (slice, program) = (self.slice(&asked), &**self.cluster.program(roster.version)?);
         let (own, shared) = self.own_and_shared(&slice);
         let (notes, links) = (self.noted(own), self.noted(shared.clone()));
@@ -107,15 +110,15 @@ impl<'w> Graph<'w> {
             } else {
                 Nominees::Links(vec![], unnoted)
             };
-            return Some((nominees, 0));
+            return Some((nominees, Vec::new()));
         }
         let (fleet, trials) = self.trials_on_notes(roster, node, asked)?;
-        let Some(mut trials) = trials else { return Some((Nominees::All, 0)) };
+        let Some(mut trials) = trials else { return Some((Nominees::All, Vec::new())) };
         let is_as_logged = self.pin_holdups(root, &mut trials, &found.spare);
         if !self.wanted.is_empty() {
             return None;
         } else if is_as_logged.is_none() {
-            return Some((Nominees::Underway(trials.links), 0));
+            return Some((Nominees::Underway(trials.links), Vec::new()));
         }
         let cut_off = self.doubt_listened_to(roster, &fleet, &trials.model, &found.lacking);
         let undoings =
@@ -237,14 +240,14 @@ impl<'w> Graph<'w> {
     }
 
     /// Lists the nodes with unknown notes that could have sent something to a node which lacks one of
-    /// some keys. Returns how many of those gaps are at nodes that are cut off from all such.
+    /// some keys. Returns the gaps at nodes that are cut off from all such, which it has yet to list.
     fn doubt_listened_to(
         &mut self,
         roster: &Roster,
         fleet: &Fleet,
         model: &Model,
         lacking: &[Pattern],
-    ) -> usize {
+    ) -> Vec<Gap> {
         let names = self.cluster.latest_program();
         let is_open = self.takes_from_anyone(model.slice());
         let severed = HashSet::from_iter(fleet.severed());
@@ -255,11 +258,8 @@ impl<'w> Graph<'w> {
             |sender| is_open || listeners(sender).any(|it| !severed.contains(&(it, sender)));
         let notes = [&*fleet.own, &*fleet.shared];
         self.doubt_notes(roster, &notes, is_heard);
-        let gaps = self.gaps.len();
-        self.doubt_notes(roster, &notes, |sender| {
-            !is_heard(sender) && listeners(sender).next().is_some()
-        });
-        self.gaps.len() - gaps
+        let is_severed = |sender| !is_heard(sender) && listeners(sender).next().is_some();
+        Prover::optional(self, |it| it.doubt_notes(roster, &notes, is_severed)).1
     }
 }
 

@@ -82,7 +82,6 @@ impl<'w> Graph<'w> {
             Found { cures: cures.into_iter().collect(), has_cure, is_unheard, spare, lacking };
         let (nominees, harmless) =
             self.nominees(root, &found).filter(|_| self.wanted.is_empty())?;
-        let harmless = self.prover.gaps.split_off(self.prover.gaps.len() - harmless);
         let mut first = self.vertices.len();
         if let Nominees::Links(links, _) | Nominees::Underway(links) | Nominees::Border(links) =
             &nominees

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use inquest_proof::{Body, Draft, Gap};
+use inquest_proof::{Body, Draft, Gap, Prover};
 use inquest_sealed::Subject;
 use inquest_sealed::answer::Outcome;
 use itertools::Itertools;
@@ -25,18 +25,15 @@ impl Graph<'_> {
     pub fn test_claimed(&mut self, claimed: &mut Claimed) -> Option<()> {
         let is_whole = self.wanted.is_empty() && self.put_aside.is_empty();
         let root = self.root.filter(|_| is_whole && !self.is_about_observations())?;
-        let (gaps, faults) = (std::mem::take(&mut self.gaps), self.faults.len());
         self.trails.unshown =
             claimed.draft.behind.iter().copied().into_group_map().into_iter().collect();
-        claimed.bystanders = match (&self.question.subject, &self.vertices[root].body) {
-            (Subject::Effects { .. }, _) => self.test_claimed_effects(),
-            (_, Body::Absence) => self.test_claimed_obstacles(root, claimed).unwrap_or_default(),
-            _ => self.test_claimed_changes(claimed),
+        let test = |it: &mut Self| match (&it.question.subject, &it.vertices[root].body) {
+            (Subject::Effects { .. }, _) => it.test_claimed_effects(),
+            (_, Body::Absence) => it.test_claimed_obstacles(root, claimed).unwrap_or_default(),
+            _ => it.test_claimed_changes(claimed),
         };
-        if std::mem::replace(&mut self.gaps, gaps).iter().any(Gap::lacks_pages) {
-            claimed.bystanders.clear();
-        }
-        self.faults.truncate(faults);
+        let (failed, gaps) = Prover::optional(self, test);
+        claimed.bystanders = if gaps.iter().any(Gap::lacks_pages) { Vec::new() } else { failed };
         Some(())
     }
 

@@ -1,6 +1,7 @@
 //! The test that a cause of `why`, or an effect, must pass before it is `tested`. docs/causes.md defines it.
 //!
-//! It sets that flag and nothing else, so a log that only the test lacks is no gap. Most of it is read off the
+//! It sets that flag and nothing else, so a log that only the test lacks is a gap only if it can still be had. Most
+//! of it is read off the
 //! trials that the search has run anyway. A new trial is run only in a table that
 //! [needs them](inquest_rules::Program::needs_trials). Elsewhere a chain of real changes is enough, unless a
 //! trial speaks against it: the replay of each step has shown that it follows from the one before.
@@ -14,6 +15,7 @@ mod causes;
 mod effects;
 
 use foldhash::HashSet;
+use inquest_proof::Prover;
 use inquest_sealed::Subject;
 use parking_lot::Mutex;
 
@@ -63,24 +65,22 @@ impl Graph<'_> {
         if !(self.wanted.is_empty() && self.put_aside.is_empty()) {
             return;
         }
-        let (gaps, limits) = (self.gaps.len(), self.trails.limits.clone());
-        match self.question.subject {
+        let test: fn(&mut Self) = match self.question.subject {
             Subject::Burst { .. }
             | Subject::Why { .. }
             | Subject::Event { .. }
-            | Subject::WhyLate { .. } => {
-                self.test_causes();
-            }
+            | Subject::WhyLate { .. } => Self::test_causes,
             // The tuple did come, or go.
             Subject::WhyNot { .. } | Subject::WhyStill { .. }
                 if self.root.is_some_and(|root| self.step_at(root).is_some()) =>
             {
-                self.test_causes();
+                Self::test_causes
             }
-            Subject::Effects { .. } => self.test_effects(),
+            Subject::Effects { .. } => Self::test_effects,
             _ => return,
-        }
-        self.gaps.truncate(gaps);
+        };
+        let limits = self.trails.limits.clone();
+        Prover::optional(self, test);
         self.trails.limits = limits;
         self.note_shortfall();
     }

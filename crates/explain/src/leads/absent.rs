@@ -70,7 +70,7 @@ impl Graph<'_> {
             return Some(false);
         }
         let found = aside.query(node, WhyNotQuery::IsLast(position).into(), None);
-        self.wanted.append(&mut aside.wanted);
+        self.take_over(&mut aside);
         Some(!matches!(found, Some(Finding::WhyNot(WhyNotFinding::IsLast(false)))))
     }
 }

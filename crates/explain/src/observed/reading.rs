@@ -3,7 +3,7 @@
 
 use foldhash::HashMap;
 use inquest_lookups::{Finding, LogQuery, Observation, ObservedQuery, Seen};
-use inquest_proof::{Gap, GapReason};
+use inquest_proof::{Gap, GapReason, Prover};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::explain::{Branch, Claim, Explanation, Observations};
 use inquest_rules::{Observed, Pattern, Program, Table, TableId, Tuple};
@@ -88,11 +88,16 @@ pub(super) fn distance_ms(
     ended.max(start.map_or(0, |start| start.it.seen().ms_since(to)))
 }
 
+impl<'w> AsMut<Prover<'w>> for Inquiry<'_, 'w> {
+    fn as_mut(&mut self) -> &mut Prover<'w> {
+        self.graph
+    }
+}
+
 impl<'w> Inquiry<'_, 'w> {
-    /// Keeps the gaps that `look` meets out of the answer, and returns them.
+    /// Keeps the gaps that `look` meets out of the search's sight, and returns them.
     pub fn quietly<T>(&mut self, look: impl FnOnce(&mut Self) -> T) -> (T, Vec<Gap>) {
-        let earlier = self.graph.gaps.len();
-        (look(self), self.graph.gaps.split_off(earlier))
+        Prover::optional(self, look)
     }
 
     /// For a look that only adds detail, or whose gaps another lookup lists.

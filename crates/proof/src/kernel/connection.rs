@@ -12,7 +12,8 @@ impl Checked {
     /// For each vertex, whether verified ones link it to the question. Call it again if the draft has
     /// since given up a link, or a vertex has been doubted.
     pub fn connect(&mut self, prover: &mut Prover, draft: &Draft) -> &[bool] {
-        if self.connected.is_empty() {
+        prover.list_deferred();
+        if !std::mem::replace(&mut self.has_evidence, true) {
             prover.take_in_evidence();
             prover.doubt_circles();
         }

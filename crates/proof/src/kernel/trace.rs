@@ -12,7 +12,7 @@ use inquest_sealed::cap::{Cap, Limits};
 
 use super::Compared;
 use crate::gaps::Gap;
-use crate::prover::{Body, Id, Prover, Vertex};
+use crate::prover::{Body, Faults, Id, Prover, Vertex};
 
 const CHOICES: Cap = Cap::new(
     64,
@@ -235,7 +235,7 @@ impl Prover<'_> {
         let mut aside = self.blank();
         (aside.forward, aside.work) = (false, self.work);
         aside.convictions = std::mem::take(&mut self.convictions);
-        aside.faults = self.faults.clone();
+        aside.faults = Faults(self.faults.to_vec());
         let (flawed, mut at) = (aside.record(node, position, None), 0);
         while let Some(vertex) = aside.vertices.get(at) {
             aside.expand_record(at, vertex.id.node());
@@ -245,7 +245,7 @@ impl Prover<'_> {
         (self.convictions, self.work) = (std::mem::take(&mut aside.convictions), aside.work);
         self.wanted.append(&mut aside.wanted);
         self.read.extend(aside.read.drain());
-        self.gaps.extend(aside.gaps.drain(..).map(|gap| Gap { under, ..gap }));
+        self.gaps.extend(aside.gaps.0.drain(..).map(|gap| Gap { under, ..gap }));
         for (fault, evidence, _) in &aside.faults[self.faults.len()..] {
             self.admit_fault(fault.clone(), evidence, under);
         }

@@ -17,7 +17,9 @@ use crate::prover::Prover;
 
 /// No node has this number. A task for it loses the try, and is not run.
 const NOTARIES: NodeId = NodeId(u16::MAX);
-const WITHHELD: &str = "neither it nor another notary served the fleet's notes of that time";
+/// The reason of a gap that a later seal may fill, since notaries forget the pages that only earlier ones lead to.
+pub const NOTES_WITHHELD: &str =
+    "neither it nor another notary served the fleet's notes of that time";
 
 /// One question's lookups.
 #[derive(Default)]
@@ -95,7 +97,7 @@ impl Prover<'_> {
     /// A liar's own chain may differ from what it gave the notaries, so an answer from that is partial.
     pub(crate) fn notes_withheld(&mut self) {
         let notary = self.cluster.rosters().duties().notaries()[0];
-        self.gap(notary, self.root, GapReason::Unserved(Some(WITHHELD.to_owned())));
+        self.gap(notary, self.root, GapReason::Unserved(Some(NOTES_WITHHELD.to_owned())));
     }
 
     /// In order, the nodes whose own logs must tell. One that is still silent has nothing to add.

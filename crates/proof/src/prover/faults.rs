@@ -17,16 +17,8 @@ const MAX_PROOFS_PER_NODE: usize = 3;
 /// With its evidence, and the vertex that it was found under.
 type Named<'w> = (Fault, &'w Evidence, Option<usize>);
 
-/// The nodes that the answer names. Only checked evidence adds to them.
-#[derive(Clone, Default)]
-pub struct Faults<'w>(Vec<Named<'w>>);
-
-impl Faults<'_> {
-    /// Forgets those that were found after the first `count`.
-    pub fn truncate(&mut self, count: usize) {
-        self.0.truncate(count);
-    }
-}
+/// The nodes that the answer names. Only checked evidence adds to them, and nothing takes one away.
+pub struct Faults<'w>(pub(crate) Vec<Named<'w>>);
 
 impl<'w> Deref for Faults<'w> {
     type Target = [Named<'w>];

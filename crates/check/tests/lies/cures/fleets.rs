@@ -98,9 +98,14 @@ fn a_dead_node_is_a_gap_only_where_it_could_have_sent_the_route() {
     fleet.stage.nodes[dead].conduct = Conduct::Paused(fleet.stage.now.plus_ms(60_000));
     fleet.peers(dead).into_iter().for_each(|peer| fleet.stage.reset(peer, dead));
     fleet.stage.wait(2);
+    // The cure is run on its inputs too, which are not settled until it is back or cut off.
+    let early = fleet.stage.why_not(asked, ROUTE);
+    assert!(matches!(&early.missing[..], [gap] if gap.node == "r-150" && gap.retry));
+    fleet.stage.cut_off(dead);
     let answer = fleet.stage.why_not(asked, ROUTE);
-    assert!(answer.missing.iter().all(|gap| gap.node != "r-150"), "{:?}", answer.missing);
+    assert!(answer.is_clean() && answer.root_causes == early.root_causes, "{:?}", answer.missing);
     assert_eq!(answer.root_causes.len(), peers.len());
+    fleet.stage.nodes[dead].cut_off.clear();
 
     // It may have begun to originate the prefix, behind links that no longer work.
     let withdrawal = fleet.withdraw();

@@ -23,7 +23,8 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use inquest_lookups::{Task, WhyNotQuery};
-use inquest_proof::{Body, Gap, Id};
+use inquest_proof::{Body, Id, Prover};
+use inquest_roster::NodeId;
 use inquest_rules::{Pattern, Program, Value};
 use inquest_sealed::answer::{self, Action, Outcome};
 use inquest_sealed::notes::FleetNotes;
@@ -86,18 +87,16 @@ impl<'w> Graph<'w> {
         is_last_try.then_some(())?;
         let causes = self.causes_to_test();
         causes.first()?;
-        let (gaps, faults) = (self.gaps.len(), self.faults.len());
+        let gaps = self.gaps.len();
         let before = (self.trails.limits.clone(), self.unsearched, self.has_asked_fleet);
         self.why_not.is_cut_short = false;
-        let found = Tester::new(self, root, causes).and_then(|it| it.test_all(gaps));
-        // Otherwise whoever serves the pages could choose which causes pass.
-        let new = self.gaps.split_off(gaps).into_iter().filter(Gap::lacks_pages);
-        let new = new.filter(|new| self.prover.gaps.iter().all(|it| it.node != new.node));
-        self.prover.gaps.extend(new.unique_by(|it| it.node).collect_vec());
+        let test = |it: &mut Self| Tester::new(it, root, causes)?.test_all(gaps);
+        let (found, _) = Prover::optional(self, test);
+        found.iter().flat_map(|it| &it.given_up).for_each(|&node| self.give_up(node));
+        self.list_deferred();
         (self.trails.limits, self.unsearched, self.has_asked_fleet) = before;
-        self.faults.truncate(faults);
         self.note_if_cut_short();
-        let Found { causes, cures, is_whole } = found.filter(|_| self.wanted.is_empty())?;
+        let Found { causes, cures, is_whole, .. } = found.filter(|_| self.wanted.is_empty())?;
         causes.iter().for_each(|it| self.vertices[it.at].tested |= it.has_passed);
         let races = cures.iter().any(|it| it.flaw == Some(Flaw::DependsOnOrder));
         self.trails.limits.extend(races.then(|| DEPENDS_ON_ORDER.to_owned()));
@@ -200,6 +199,8 @@ struct Found {
     cures: Vec<Cure>,
     /// Whether a cause that has not passed has had a fair trial.
     is_whole: bool,
+    /// The nodes that could not be read, and whose links were all down.
+    given_up: Vec<NodeId>,
 }
 
 impl Tester<'_, '_> {
@@ -212,11 +213,12 @@ impl Tester<'_, '_> {
         });
         let cures = cures.collect();
         self.graph().wanted.is_empty().then_some(())?;
-        let is_read = self.graph().gaps[gaps..].iter().all(|it| self.is_cut_off(it.node));
+        let unread = self.graph().gaps[gaps..].iter().map(|it| it.node).unique();
+        let (given_up, heard): (Vec<_>, Vec<_>) = unread.partition(|&it| self.is_cut_off(it));
         // Where the search alone cannot be trusted, causes of which none has passed establish nothing.
         let is_whole =
             ended.is_ok() || self.causes.iter().all(|it| !it.has_passed) && self.needs_trials();
-        Some(Found { causes: self.causes, cures, is_whole: is_whole && is_read })
+        Some(Found { causes: self.causes, cures, is_whole: is_whole && heard.is_empty(), given_up })
     }
 
     fn seek_cures(&mut self) -> Result<(), Stop> {

@@ -29,7 +29,8 @@ impl Graph<'_> {
         self.why_not.tests.awaited = (0..self.vertices.len()).rev().filter(is_awaited).collect();
         let causes = self.causes_to_test();
         causes.first()?;
-        let found = Tester::new(self, root, causes).and_then(|it| it.test_all(0));
+        let gaps = self.gaps.len();
+        let found = Tester::new(self, root, causes).and_then(|it| it.test_all(gaps));
         let found = found.filter(|_| self.wanted.is_empty())?;
         for cause in found.causes.iter().filter(|it| it.has_passed) {
             // A choice that waits for other edits only has to go with them.
