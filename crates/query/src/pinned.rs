@@ -7,7 +7,7 @@
 //! recent: it covers at least half of the time since the window. But one that has all that checks may read of the
 //! window's messages stays in use for longer. Only the search for a later change is then repeated.
 
-use inquest_check::{Answer, Certified, Cluster, Question};
+use inquest_check::{Answer, Certified, Cluster, NOTES_WITHHELD, Question};
 use inquest_roster::Time;
 use parking_lot::Mutex;
 
@@ -60,7 +60,10 @@ impl Pinned {
         let old = pins.partition_point(|it| age_ms(&it.seal) > RECENT_MS);
         pins.drain(..old.saturating_sub(MAX_OLD));
         let margin_ms = |seal: &Certified| seal.horizon().ms_since(question.scope.to);
-        let covers = |seal: &Certified| margin_ms(seal) >= MIN_MARGIN_MS;
+        // A later seal can show that a node was cut off in the window.
+        let cut_off = |seal: &Certified| Vec::from_iter(seal.cut_off_at(question.scope.to));
+        let covers =
+            |seal: &Certified| margin_ms(seal) >= MIN_MARGIN_MS && cut_off(seal) == cut_off(newest);
         let is_recent =
             |seal: &Certified| covers(seal) && age_ms(seal) <= RECENT_MS.min(margin_ms(seal));
         if !covers(newest) {
@@ -72,8 +75,9 @@ impl Pinned {
             pins.iter().find(|it| is_recent(&it.seal)).expect("one was added").seal.clone();
         let is_about_one = question.subject.about().0.is_some();
         let settled_ms = cluster.read_past_window_ms().saturating_add(MIN_MARGIN_MS);
-        let serves =
-            |seal: &Certified| is_recent(seal) || is_about_one && margin_ms(seal) >= settled_ms;
+        let serves = |seal: &Certified| {
+            is_recent(seal) || is_about_one && covers(seal) && margin_ms(seal) >= settled_ms
+        };
         let pin = pins.iter_mut().find(|it| serves(&it.seal)).expect("the recent one does");
         pin.used = now;
         Chosen { seal: pin.seal.clone(), recent: (!is_recent(&pin.seal)).then_some(recent) }
@@ -102,6 +106,8 @@ impl Pinned {
             });
             then != now && (moved || awaits_feed || used.is_overdue(node))
         });
+        let lacks_notes = answer.missing.iter().any(|gap| gap.reason == NOTES_WITHHELD);
+        let has_news = has_news || lacks_notes && used.height() < newest.height();
         if has_news {
             self.0.lock().retain(|it| it.seal.time() > used.time());
         }
@@ -114,7 +120,10 @@ mod late_lies;
 
 #[cfg(test)]
 mod tests {
-    use inquest_check::{Scope, Seal, Subject};
+    use inquest_check::answer::Gap;
+    use inquest_check::seal::CutOff;
+    use inquest_check::{Row, Scope, Seal, Subject};
+    use inquest_log::Head;
     use inquest_roster::{Format, Incarnation, NodeId, Signer};
 
     use super::*;
@@ -147,6 +156,32 @@ mod tests {
         let recent = [4, 5, 5, 11, 11, 23, 80, 80, 141, 141, 202, 202, 263];
         assert_eq!(chosen(true, seconds).await, recent.map(|it| [it.min(141), it]));
         assert_eq!(chosen(false, seconds).await, recent.map(|it| [it, it]));
+    }
+
+    #[tokio::test]
+    async fn a_seal_is_let_go_for_one_with_a_new_cut_off_or_the_notes_that_it_lacks() {
+        let (rosters, pinned) = (found(Format::LATEST, 1).await.1, Pinned::default());
+        let signer = Signer::new(key(0), &rosters, NodeId(0), Incarnation::default());
+        let cluster = Cluster::new(rosters.clone()).unwrap();
+        let seal = |second: u64, cut_off: &[CutOff]| {
+            let row =
+                Row { cut_off: cut_off.to_vec(), ..Row::new(signer.sign(Head::EMPTY), Vec::new()) };
+            let seal = Seal::signed_by([&signer], &rosters, second, Time(1_000 * second), [row]);
+            seal.certify(&rosters).unwrap()
+        };
+        let scope = Scope { from: Time(1), to: Time(1), lookback_ms: 0 };
+        let question = Question { subject: Subject::Members, scope };
+        let choose = |newest: &Certified| pinned.choose(newest, &cluster, &question).seal;
+        let silent = [CutOff { after: Time(0), until: None }];
+        let seals = [seal(15, &[]), seal(16, &[]), seal(18, &silent), seal(19, &silent)];
+        assert_eq!(seals.each_ref().map(|it| choose(it).height()), [15, 15, 18, 18]);
+
+        let (node, reason) = ("r-0".to_owned(), NOTES_WITHHELD.to_owned());
+        let gap = Gap { node, under: None, reason, on_trigger_path: true, retry: true };
+        let answer = Answer { missing: vec![gap], ..Answer::default() };
+        assert!(!pinned.release_for(&answer, &seals[2], &seals[2], &cluster));
+        assert!(pinned.release_for(&answer, &seals[2], &seals[3], &cluster));
+        assert_eq!(choose(&seals[3]).height(), 19);
     }
 
     #[tokio::test]
