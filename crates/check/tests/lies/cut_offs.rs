@@ -121,6 +121,72 @@ fn a_dead_node_whose_return_would_be_a_cure_is_a_gap() {
     }
 }
 
+/// `r-0` to `r-3` are on the smaller side of a partition, and go on hearing one another.
+#[test]
+fn a_filter_among_nodes_that_were_cut_off_together_is_a_cause() {
+    for nodes in SIZES {
+        let mut stage = Stage::of(nodes, STANDARD, &[(0, 1, 1), (1, 2, 1), (2, 3, 1), (3, 4, 1)]);
+        for write in [Stage::put, Stage::retract] {
+            write(&mut stage, 4, ORIGIN);
+            stage.wait(3);
+        }
+        (0..5).for_each(|node| stage.cut_off(node));
+        stage.wait(8);
+        let filter = format!("r-0@{}", stage.put(0, "deny(r-1, 10.0.0.0/8)"));
+        stage.put(0, ORIGIN);
+        stage.wait(20);
+        let mut question = questions_at(&stage, 3).remove(1);
+        question.scope.from = question.scope.to;
+        stage.wait(1);
+        (0..5).for_each(|node| stage.end_cut_off(node));
+        let answer = stage.walk(question).1.answer;
+        assert!(answer.is_clean() && answer.root_causes.contains(&filter), "{answer:#?}");
+    }
+}
+
+#[test]
+fn the_cut_off_of_a_dead_peer_takes_back_nothing_that_was_verified() {
+    for nodes in SIZES {
+        let (mut stage, _) =
+            after_a_death(nodes, &[(0, LATE, 1), (LATE, 1, 1), (0, 2, 5), (2, 1, 5)]);
+        stage.retract(0, ORIGIN);
+        stage.wait(2);
+        let mut question = questions_at(&stage, 1).remove(1);
+        question.scope.from = question.scope.to;
+        let first = stage.walk(question.clone()).1.answer;
+        stage.cut_off(LATE);
+        let second = stage.walk(question).1.answer;
+        assert!(!first.complete && (second.complete || nodes == LARGE), "{second:#?}");
+        assert_fills_in(&first, &second, "");
+    }
+}
+
+/// A row keeps only its last few late spans, and an abridged seal none of a log that was not read.
+#[test]
+fn no_cause_depends_on_whether_a_peer_was_sealed_late() {
+    let mut stage = Stage::of(LATE + 1, STANDARD, &[(0, 1, 1), (1, 2, 1), (1, LATE, 1)]);
+    stage.put(LATE, "originate(20.0.0.0/8)");
+    stage.put(1, "deny(r-5, 10.0.0.0/8)");
+    stage.put(0, ORIGIN);
+    stage.wait(7);
+    let began = stage.now;
+    stage.cuts.extend([(1, LATE), (LATE, 1)]);
+    stage.wait(3);
+    stage.reset(1, LATE);
+    stage.wait(1);
+    stage.put(LATE, ORIGIN);
+    stage.wait(1);
+    stage.retract(0, ORIGIN);
+    stage.wait(7);
+    let question = questions_at(&stage, 2).remove(0);
+    let mut rows = stage.rows();
+    rows[LATE].late = vec![(began, stage.now)];
+    let late = stage.finish(stage.start_under(rows, question.clone())).1.answer;
+    let forgotten = stage.walk(question).1.answer;
+    assert!(late.complete && causes(&late) == ["r-0", "r-1"], "{late:#?}");
+    assert_eq!((late.root_causes, late.limits), (forgotten.root_causes, forgotten.limits));
+}
+
 /// It seals nothing, and goes on talking to its peers.
 #[test]
 fn a_liar_that_plays_dead_is_a_gap_where_it_is_heard_and_verifies_nothing() {

@@ -563,6 +563,12 @@ fn assert_cut_off_is_like_dead(cut_for_ms: u64) {
         stage.accept(1, &offer);
         stage.flush(1);
         stage.close(1_000);
+        if is_dead {
+            // Until the seal says that it is cut off, it may yet turn out to have gone on hearing `r-1`.
+            let gaps = burst(&stage, 1, ROUTE).missing;
+            assert!(gaps.iter().all(|it| it.node == "r-2" && it.retry), "{gaps:?}");
+            stage.cut_off(2);
+        }
         let answer = burst(&stage, 1, ROUTE);
         assert!(answer.is_clean() && answer.root.is_some(), "{answer:#?}");
         Vec::from_iter(answer.vertices.into_iter().map(|it| (it.node, it.tuple)))

@@ -30,12 +30,17 @@ impl<'w> Graph<'w> {
         pattern: &Pattern,
         belief: &'w Absence,
     ) -> Option<String> {
-        // A vertex whatever the sender turns out to say, so that asking again only adds.
         let node = self.vertices[at].id.node();
         let is_idle = |it: &&(NodeId, _)| belief.standing.is_empty() && self.does_without(it.0, at);
         let (idle, senders): (Vec<_>, Vec<_>) = belief.senders.iter().partition(is_idle);
         let reset = belief.reset.filter(|(peer, _)| idle.iter().all(|it| it.0 != *peer));
+        let edges = self.vertices[at].next.len();
         let reset = reset.and_then(|(peer, went)| Some((peer, self.reset_under(at, node, went)?)));
+        // The reset is a vertex whatever the sender turns out to say, but not if the answer does without that.
+        if reset.is_some_and(|(peer, _)| self.may_do_without(peer)) {
+            let added = self.prover.vertices[at].next[edges..].iter();
+            self.why_not.tentative.extend(added.map(|&went| (at, went)));
+        }
         let reset_of = |peer| reset.filter(|it| it.0 == peer).map(|(_, reset)| reset);
         if pattern.peer().is_none() && !belief.senders.is_empty() {
             self.why_not.open_to.insert(node);

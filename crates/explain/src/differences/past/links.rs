@@ -2,7 +2,7 @@
 
 use inquest_log::{Entry, Key, Record, ResetReason};
 use inquest_lookups::{Course, LogQuery, Period, Task, TrailFinding, TrailQuery, is_exclusion};
-use inquest_roster::{NodeId, Position, Time};
+use inquest_roster::{NodeId, Position};
 use inquest_rules::Tuple;
 use inquest_sealed::notes::{Note, Noted, Unknown};
 use itertools::Itertools;
@@ -258,8 +258,7 @@ impl<'w> Past<'w> {
         // To follow a peer that may have been cut off would change the answer once it is back.
         if let Some(reset) = reset.as_ref().filter(|it| !is_followed && !is_exclusion(it))
             && !was_heard
-            && graph.sealed_until(peer) >= Some(self.period.until)
-            && graph.seal.row(peer).is_some_and(|it| !it.was_late(reset.time, reset.time))
+            && self.counts_to_the_end(graph, peer)
         {
             let [own, other] = [node, peer].map(|it| graph.cluster.roster().name(it));
             self.limits.insert(format!(
@@ -290,29 +289,28 @@ impl<'w> Past<'w> {
     ) -> bool {
         let time = reset.time;
         self.period.since < time
-            && graph.sealed_until(peer) >= Some(self.period.until)
-            && graph.noted_until(peer) >= self.period.until
-            && (self.focus.until < time || self.was_in_touch(graph, (node, peer), time))
+            && self.counts_to_the_end(graph, peer)
+            && (self.focus.until < time || self.went_on_hearing(graph, peer, node))
             && matches!(
                 self.finding(graph, peer, TrailQuery::Stall(time)),
                 Ok(&TrailFinding::Stall { until, had_begun }) if !had_begun || until < time
             )
     }
 
-    /// Whether a peer was sealed on time throughout the silence that the node ended at `time`, and went on hearing the
-    /// node. One that was cut off must count the same before and after it is back.
-    fn was_in_touch(
-        &mut self,
-        graph: &mut Graph<'w>,
-        (node, peer): (NodeId, NodeId),
-        time: Time,
-    ) -> bool {
-        let (silent, own) = (graph.silent_from(node, time, None), Box::new((node, self.period)));
-        graph.seal.row(peer).zip(silent).is_some_and(|(row, it)| !row.was_late(it, time))
-            && matches!(
-                self.finding(graph, peer, TrailQuery::LastReset(own)),
-                Ok(TrailFinding::Record(None))
-            )
+    /// Whether a peer's log counts for all of the period. That of one which is cut off never does. One that is only
+    /// overdue may be back first, so it is a gap until the seal says which.
+    fn counts_to_the_end(&self, graph: &mut Graph<'w>, peer: NodeId) -> bool {
+        let until = Some(self.period.until);
+        let counts = graph.sealed_until(peer).min(Some(graph.noted_until(peer))) >= until;
+        if !counts && !graph.is_out(peer) && !graph.prover.spares(peer, graph.prover.root) {
+            graph.prover.unsealed(peer, graph.prover.root);
+        }
+        counts
+    }
+
+    fn went_on_hearing(&mut self, graph: &mut Graph<'w>, node: NodeId, peer: NodeId) -> bool {
+        let reset = self.finding(graph, node, TrailQuery::LastReset(Box::new((peer, self.period))));
+        matches!(reset, Ok(TrailFinding::Record(None)))
     }
 
     /// As [`Self::was_down`], for a peer that had offered the node nothing, so that no reset took anything. It must have
