@@ -143,5 +143,6 @@ tests:
         eval_time: 180m
         exp_samples:
           - { labels: '{alertname="InquestArchiveDown", severity="ticket", job="inquest"}', value: 1 }
+          - { labels: '{alertname="InquestArchiveLongDown", severity="page", job="inquest"}', value: 1 }
           - { labels: '{alertname="InquestArchiveBehind", severity="ticket", job="inquest"}', value: 1 }
           - { labels: '{alertname="InquestArchiveDamaged", severity="page", job="inquest"}', value: 1 }

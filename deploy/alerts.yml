@@ -77,6 +77,14 @@ groups:
         annotations:
           summary: The archive fails for {{ $value }} nodes, whose logs say why. They keep their old blocks, and old questions may have gaps.
 
+      - alert: InquestArchiveLongDown
+        # Disks are sized for hours, and a node whose disk is full stops recording.
+        expr: count by (job, cluster) (inquest_archive_up == 0)
+        for: 2h
+        labels: { severity: page }
+        annotations:
+          summary: The archive has failed for two hours, and the disks of {{ $value }} nodes are filling.
+
       - alert: InquestArchiveBehind
         # A file is due every 68 minutes. This fires too while a long history is first moved.
         expr: count by (job, cluster) (min_over_time(inquest_archive_waiting_files[2h]) > 0)

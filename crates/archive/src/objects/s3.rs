@@ -13,7 +13,7 @@ use hyper::StatusCode;
 use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{Client, connect};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
     HttpResponse, HttpResponseBody, HttpService,
@@ -40,6 +40,8 @@ pub(super) fn open(
         .with_bucket_name(bucket)
         .with_access_key_id(required("AWS_ACCESS_KEY_ID")?)
         .with_secret_access_key(required("AWS_SECRET_ACCESS_KEY")?)
+        // Under Object Lock, Amazon takes no object without one.
+        .with_checksum_algorithm(Checksum::SHA256)
         .with_disable_bulk_delete(true)
         .with_retry(RetryConfig { max_retries: RETRIES, ..RetryConfig::default() });
     if let Some(token) = first(&["AWS_SESSION_TOKEN"]) {

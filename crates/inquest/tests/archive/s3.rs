@@ -25,7 +25,8 @@ impl Server {
         for node in NODES {
             let mut policy = fleet.cluster.ask(&["roster", "archive-policy", node]).ok().json();
             // It lacks the condition that forbids overwriting, so the bucket's versions have to do.
-            policy["Statement"][2].as_object_mut().unwrap().remove("Condition").unwrap();
+            let absent = policy["Statement"][2]["Condition"]["Null"].as_object_mut().unwrap();
+            absent.remove("s3:if-none-match").unwrap();
             policies.push(json!({"name": node, "document": policy}));
             identities.push(identity(node));
             identities.last_mut().unwrap()["policyNames"] = json!([node]);
@@ -70,7 +71,9 @@ impl Server {
         eventually(|| TcpStream::connect(("127.0.0.1", server.port)).map_err(|it| it.to_string()));
         let versioning =
             "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
-        for (path, body) in [("", ""), ("?versioning=", versioning)] {
+        let lock = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule><DefaultRetention>\
+            <Mode>COMPLIANCE</Mode><Days>38</Days></DefaultRetention></Rule></ObjectLockConfiguration>";
+        for (path, body) in [("", ""), ("?versioning=", versioning), ("?object-lock=", lock)] {
             eventually(|| {
                 let (code, text) = server.request("admin", "PUT", path, &["--data-binary", body]);
                 (code == 200).then_some(()).ok_or(text)
