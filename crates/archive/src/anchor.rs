@@ -1,6 +1,6 @@
 //! The last seals, kept where no restore of the nodes takes them back.
 //!
-//! Notaries take turns by height, so that each seal is written once. Each replaces one object of its own with
+//! Notaries take turns by height, so that each seal is written at most once. Each replaces one object of its own with
 //! its row in that seal, and reads it back when it starts. It then knows as much as if its disk had the seal,
 //! and shows it to the others. So notaries that are all on old or empty disks stop before they seal.
 
@@ -9,12 +9,15 @@ use std::sync::Arc;
 
 use inquest_check::seal::Excerpt;
 use inquest_roster::{NodeId, Rosters, decode, encode};
+use inquest_seal::Archived;
 
-use crate::Archive;
 use crate::archive::LogFolder;
+use crate::{Archive, Found};
 
 const NAME: &str = "last";
 const MAX_BYTES: u64 = 1 << 20;
+/// A notary writes at most once in so many seals. S3 slows down for a name with millions of versions.
+const MIN_ROUND: usize = 8;
 
 pub struct Anchor {
     me: NodeId,
@@ -29,51 +32,60 @@ impl Anchor {
     }
 
     /// Saves the seal that the node has `seen` last, if its turn has come. But first it reads the one that
-    /// an earlier run has saved, and gives that, checked.
+    /// an earlier run has saved, and `tell`s that, unchecked. While the roster is too old for it, it stays.
     pub fn tend(
         &mut self,
         seen: Option<&Arc<Excerpt>>,
         rosters: &Rosters,
-    ) -> io::Result<Option<Arc<Excerpt>>> {
+        tell: impl FnOnce(Option<Arc<Excerpt>>),
+    ) -> io::Result<()> {
         let folder = LogFolder::of(self.me, rosters).seals();
         if self.archive.hangs() {
             // Questions wait for this, and the archivist's pauses grow long.
             self.archive.list(&folder)?;
         }
         let Some(kept) = &self.kept else {
-            return Ok(self.kept.insert(self.read(&folder, rosters)?).clone());
+            let found = self.read(&folder)?;
+            tell(found.clone());
+            return match Archived::of(found, rosters) {
+                Archived::Ahead(seal) => Err(io::Error::other(format!(
+                    "it has a seal under roster version {}; give this node the current roster.json",
+                    seal.header.next_roster_version
+                ))),
+                archived => {
+                    self.kept = Some(archived.checked());
+                    Ok(())
+                }
+            };
         };
         let notaries = rosters.duties().notaries();
         let Some((place, seen)) = notaries.binary_search(&self.me).ok().zip(seen) else {
-            return Ok(None);
+            return Ok(());
         };
-        let turn =
-            |it: &Excerpt| it.header.height.saturating_add(place as u64) / notaries.len() as u64;
+        let round = notaries.len().max(MIN_ROUND);
+        let offset = (place * round / notaries.len()) as u64;
+        let turn = |it: &Excerpt| it.header.height.saturating_add(offset) / round as u64;
         if kept.as_ref().is_none_or(|it| {
             it.header.rank(rosters) < seen.header.rank(rosters) && turn(it) != turn(seen)
         }) {
             self.archive.replace(&format!("{folder}/{NAME}"), encode(seen).into())?;
             self.kept = Some(Some(seen.clone()));
         }
-        Ok(None)
+        Ok(())
     }
 
-    fn read(&self, folder: &str, rosters: &Rosters) -> io::Result<Option<Arc<Excerpt>>> {
+    fn read(&self, folder: &str) -> io::Result<Option<Arc<Excerpt>>> {
         // S3 may refuse to say that an object is missing.
-        if !self.archive.list(folder)?.iter().any(|it| it == NAME) {
+        let listing = self.archive.list(folder)?;
+        if !listing.is_cut && !listing.names.iter().any(|it| it == NAME) {
             return Ok(None);
         }
-        let (bytes, _) = self.archive.read(&format!("{folder}/{NAME}"), &None, 0..MAX_BYTES)?;
-        let found = decode::<Excerpt>(&bytes).ok().filter(|it| it.node == self.me);
-        let version = found.as_ref().map_or(0, |it| it.header.next_roster_version);
-        if version > rosters.latest().version {
-            let text = format!(
-                "it has a seal under roster version {version}; give this node the current roster.json"
-            );
-            return Err(io::Error::other(text));
+        match self.archive.read(&format!("{folder}/{NAME}"), &None, 0..MAX_BYTES)? {
+            Found::There((bytes, _)) => {
+                Ok(decode::<Excerpt>(&bytes).ok().filter(|it| it.node == self.me).map(Arc::new))
+            }
+            Found::Absent => Ok(None),
+            Found::Withheld(why) => Err(io::Error::other(why)),
         }
-        Ok(found
-            .filter(|it| it.has_correct_signer(rosters) && it.verify(rosters).is_ok())
-            .map(Arc::new))
     }
 }

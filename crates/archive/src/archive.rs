@@ -16,20 +16,20 @@ use bytes::Bytes;
 use inquest_roster::{NodeId, Rosters};
 use parking_lot::Mutex;
 
-use crate::{Objects, Version};
+use crate::{Found, Listing, Objects, Version};
 
 /// So much of the cluster's identity keeps clusters apart that share a URL.
 const CLUSTER_BYTES: usize = 8;
 /// A listing ends here, since a liar can add names without end. S3 gives so many in one request.
-pub(crate) const MAX_LISTED: usize = 1_000;
+const MAX_LISTED: usize = 1_000;
 /// The same for all files of a log.
-const MAX_LISTED_IN_PART: usize = 1 << 15;
+const MAX_LISTED_IN_PART: usize = 1 << 16;
 const OPENING: Duration = Duration::from_secs(4);
 
 pub struct Archive {
     open: Box<dyn Fn() -> io::Result<Arc<dyn Objects>> + Send + Sync>,
     objects: Mutex<Option<Arc<dyn Objects>>>,
-    /// Whether the last request has timed out.
+    /// Whether the last read or listing has timed out.
     hangs: AtomicBool,
     pub traffic: Traffic,
 }
@@ -65,10 +65,14 @@ impl Archive {
     }
 
     fn request<T>(&self, request: impl FnOnce(&dyn Objects) -> io::Result<T>) -> io::Result<T> {
-        let outcome = self.opened().and_then(|objects| request(&*objects));
         self.traffic.requests.fetch_add(1, Relaxed);
-        self.hangs
-            .store(outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::TimedOut), Relaxed);
+        self.opened().and_then(|objects| request(&*objects))
+    }
+
+    /// A store that is slow to take uploads may still serve questions, so only these tell whether it hangs.
+    fn look<T>(&self, request: impl FnOnce(&dyn Objects) -> io::Result<T>) -> io::Result<T> {
+        let outcome = self.request(request);
+        self.hangs.store(outcome.as_ref().is_err_and(is_timeout), Relaxed);
         outcome
     }
 
@@ -87,24 +91,36 @@ impl Archive {
         name: &str,
         version: &Version,
         range: Range<u64>,
-    ) -> io::Result<(Bytes, Version)> {
-        let found = self.request(|it| it.read(name, version, range))?;
-        self.traffic.read_bytes.fetch_add(found.0.len() as u64, Relaxed);
+    ) -> io::Result<Found<(Bytes, Version)>> {
+        let found = self.look(|it| it.read(name, version, range))?;
+        if let Found::There((bytes, _)) = &found {
+            self.traffic.read_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        }
         Ok(found)
     }
 
-    /// The rest of each name, as in the next two.
-    pub(crate) fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        self.request(|it| it.list(folder, MAX_LISTED)).map(|names| within(folder, &names))
+    /// The rest of each name, as in the next one.
+    pub(crate) fn list(&self, folder: &str) -> io::Result<Listing> {
+        self.look(|it| it.list(folder, MAX_LISTED))
     }
 
-    /// For one of [`LogFolder::parts`].
-    pub(crate) fn list_part(&self, part: &str) -> io::Result<Vec<String>> {
-        self.request(|it| it.list(part, MAX_LISTED_IN_PART)).map(|names| within(part, &names))
-    }
-
-    pub(crate) fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
-        self.request(|it| it.folders(folder)).map(|names| within(folder, &names))
+    /// The names in a folder that is `depth` levels above those of single nodes. No node's names crowd out
+    /// another's, so only those of a node that has very many in one folder can be missing.
+    pub(crate) fn list_all(&self, folder: &str, depth: u32) -> io::Result<Vec<String>> {
+        let most = if depth > 1 { MAX_LISTED_IN_PART } else { MAX_LISTED };
+        let all = self.look(|it| it.list(folder, most))?;
+        if !all.is_cut || depth == 0 {
+            return Ok(all.names);
+        }
+        let (folders, mut names) = (self.look(|it| it.folders(folder, most))?, Vec::new());
+        if folders.is_cut {
+            return Err(io::Error::other(format!("{folder} has too many folders to search")));
+        }
+        for within in folders.names {
+            let own = self.list_all(&format!("{folder}/{within}"), depth - 1)?;
+            names.extend(own.iter().map(|name| format!("{within}/{name}")));
+        }
+        Ok(names)
     }
 
     pub(crate) fn delete(&self, name: &str) -> io::Result<()> {
@@ -112,9 +128,8 @@ impl Archive {
     }
 }
 
-fn within(folder: &str, names: &[String]) -> Vec<String> {
-    let rest = |name: &String| Some(name.strip_prefix(folder)?.strip_prefix('/')?.to_owned());
-    names.iter().filter_map(rest).collect()
+pub(crate) fn is_timeout(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::TimedOut
 }
 
 pub fn cluster_folder(rosters: &Rosters) -> String {
@@ -150,5 +165,7 @@ impl LogFolder {
 
 /// Of a name in one of [`LogFolder::parts`].
 pub(crate) fn file_in(name: &str) -> Option<u64> {
-    name.split_once('/')?.0.parse().ok()
+    let file = name.split_once('/')?.0;
+    // The policy lets a liar put any eight characters there, and so could lead into another's folder.
+    (file.len() == 8 && file.bytes().all(|it| it.is_ascii_digit())).then(|| file.parse().ok())?
 }

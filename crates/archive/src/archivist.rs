@@ -6,20 +6,21 @@
 
 mod check;
 mod retrieval;
+mod search;
 mod upkeep;
 mod upload;
 
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use inquest_log::{Head, Log};
-use inquest_roster::{NodeId, Rosters};
+use inquest_roster::{COPIES, NodeId, Rosters};
 use inquest_store::{LogStore, SEGMENT_BLOCKS};
 
 use self::upload::Upload;
-use crate::archive::LogFolder;
+use crate::archive::{LogFolder, is_timeout};
 use crate::copy::FileCopy;
 use crate::{Archive, Reader};
 
@@ -108,6 +109,12 @@ struct Job<'a> {
     now: Instant,
 }
 
+/// Who takes a log back from the archive for an operator: its witnesses, or its owner if it has none.
+pub fn retrievers(owner: NodeId, rosters: &Rosters) -> Vec<NodeId> {
+    let witnesses = Vec::from_iter(rosters.duties().witness_line(owner).take(COPIES));
+    if witnesses.is_empty() { vec![owner] } else { witnesses }
+}
+
 impl Archivist {
     pub fn new(me: NodeId, reader: Reader) -> Self {
         Self { me, reader, logs: BTreeMap::new() }
@@ -134,9 +141,22 @@ impl Archivist {
         outcome.unwrap_or(false)
     }
 
-    /// [Takes back](retrieval) the end of what the archive has of a log, if that is beyond this copy.
-    pub fn retrieve(&self, store: &LogStore, rosters: &Rosters) -> io::Result<()> {
-        Job::new(self.me, &self.reader.under(rosters.clone()), store, Instant::now()).retrieve()
+    /// [Takes back](retrieval) what the archive has of these logs, and the copies lack. Their ends come first,
+    /// since a recovery may not wait for the rest.
+    pub fn retrieve(&mut self, stores: &[LogStore], rosters: &Rosters) -> io::Result<()> {
+        let (reader, mut outcome) = (self.reader.under(rosters.clone()), Ok(()));
+        let jobs =
+            Vec::from_iter(stores.iter().map(|it| Job::new(self.me, &reader, it, Instant::now())));
+        self.logs.values_mut().for_each(|it| it.upkeep.forget_listing());
+        for step in [Job::take_end, Job::take_holes] {
+            for job in &jobs {
+                match step(job) {
+                    Err(error) if is_timeout(&error) => return Err(error),
+                    taken => outcome = outcome.and(taken),
+                }
+            }
+        }
+        outcome
     }
 
     pub fn outlook(&self) -> Outlook {
@@ -181,7 +201,11 @@ impl Progress {
         // Without a sealed head no file is due, and nothing expires.
         let anchor = self.anchor.or(job.store.head().map(|tail| tail.body)).unwrap_or(Head::EMPTY);
         let is_current = Some(anchor) == duty.sealed;
-        let has_adopted = self.upkeep.mend(job, &anchor)?;
+        // What cannot be read of one file holds up no other.
+        let mended = self.upkeep.mend(job, &anchor);
+        if mended.as_ref().is_err_and(is_timeout) {
+            return mended;
+        }
         // The floor must not rise over a block that a peer could still give.
         let may_go = |&&file: &&u64| {
             (file + 1) * SEGMENT_BLOCKS <= job.store.floor() || (duty.is_whole)(&anchor)
@@ -191,7 +215,7 @@ impl Progress {
             None => false,
         };
         self.upkeep.review(job, &anchor, is_current, self.outlook.trouble.is_some())?;
-        Ok(has_adopted || has_moved)
+        Ok(mended? || has_moved)
     }
 
     /// True if it has got on.
@@ -211,7 +235,19 @@ impl Progress {
                     moving.next_look = moving.next_upload.lengthen(job.now, LONG_PAUSE);
                 })?;
             }
-            job.store.keep_stub(&passed.receipt, &passed.catalog)?;
+            match job.store.keep_stub(&passed.receipt, &passed.catalog) {
+                // Only to delete the file makes room. Its stub is fetched afterwards.
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+                    ) =>
+                {
+                    job.store.keep_bare_stub(&passed.receipt.last)?;
+                    self.upkeep.forget_listing();
+                }
+                outcome => outcome?,
+            }
             if passed.has_all && job.store.drop_file(&slots)? {
                 let log = job.rosters.latest().name(job.store.owner());
                 tracing::info!(%log, file, "left a file of old blocks to the archive");
@@ -278,7 +314,7 @@ impl Moving {
         let hot = Duration::from_millis(job.rosters.archive().map_or(0, |it| it.hot_ms));
         let turn = (hot / 4).clamp(TURN.0, TURN.1);
         if self.upload.is_none() && rank > 0 {
-            let pieces = job.archive.list(&job.folder.blocks(self.file))?.len();
+            let pieces = job.archive.list(&job.folder.blocks(self.file))?.names.len();
             if pieces > self.seen.0 {
                 self.seen = (pieces, job.now);
             }

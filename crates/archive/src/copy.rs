@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use inquest_log::{Head, Log, Pages};
@@ -16,12 +16,14 @@ use itertools::Itertools;
 use rand::seq::SliceRandom;
 
 use crate::Archive;
-use crate::archive::{LogFolder, MAX_LISTED};
+use crate::archive::{LogFolder, file_in};
 
 /// The frames are cut into objects of this size, which fit in memory and take one request each.
 pub(crate) const PIECE_BYTES: u64 = 32 << 20;
-/// How many copies of a file are looked at in one go. A liar can upload any number.
-const MAX_COPIES: usize = 16;
+/// A correct node adds another only when the last did not read back, and ever more seldom. A liar can add any number.
+const MAX_COPIES_OF_ONE_NODE: usize = 64;
+/// To list up to so many files one by one is cheaper than to list all.
+const FEW_FILES: u64 = 4;
 
 #[derive(Clone)]
 pub(crate) struct FileCopy {
@@ -38,27 +40,44 @@ impl FileCopy {
         Self { folder: folder.clone(), file, name }
     }
 
-    /// Some of the catalogs that the archive has. Nodes take turns, and each has its own in random order.
+    /// The catalogs of a file. Nodes take turns, and each has its own in random order.
     pub fn listed(archive: &Archive, folder: &LogFolder, file: u64) -> io::Result<Vec<Self>> {
-        let catalogs = folder.catalogs(file);
-        let mut names = archive.list(&catalogs)?;
-        // One node's names may have crowded out the others'. The policy keeps it from making further folders.
-        if names.len() >= MAX_LISTED {
-            names.clear();
-            for node in archive.folders(&catalogs)?.iter().take(MAX_COPIES) {
-                let own = archive.list(&format!("{catalogs}/{node}"))?;
-                names.extend(own.iter().map(|nonce| format!("{node}/{nonce}")));
+        Ok(Self::in_turns(folder, file, archive.list_all(&folder.catalogs(file), 1)?))
+    }
+
+    /// The same for each of these `files` that has any.
+    pub fn listed_in(
+        archive: &Archive,
+        folder: &LogFolder,
+        files: RangeInclusive<u64>,
+    ) -> io::Result<BTreeMap<u64, Vec<Self>>> {
+        let mut all = BTreeMap::new();
+        if files.end().saturating_sub(*files.start()) < FEW_FILES {
+            for file in files {
+                all.insert(file, Self::listed(archive, folder, file)?);
             }
+        } else {
+            let names = archive.list_all(&folder.parts()[0], 2)?;
+            let split = |name: &String| Some((file_in(name)?, name.split_once('/')?.1.to_owned()));
+            let named = names.iter().filter_map(split).filter(|it| files.contains(&it.0));
+            let by_file = named.into_group_map().into_iter();
+            all.extend(by_file.map(|(file, names)| (file, Self::in_turns(folder, file, names))));
         }
+        all.retain(|_, copies| !copies.is_empty());
+        Ok(all)
+    }
+
+    fn in_turns(folder: &LogFolder, file: u64, mut names: Vec<String>) -> Vec<Self> {
         names.shuffle(&mut rand::rng());
-        let mut turns = BTreeMap::<Option<String>, usize>::new();
+        let mut turns = BTreeMap::<String, usize>::new();
         let with_turn = |name: String| {
-            let turn = turns.entry(name.split_once('/').map(|it| it.0.to_owned())).or_default();
+            let (node, _) = name.split_once('/').filter(|it| !it.1.contains(['/', '#']))?;
+            let turn = turns.entry(node.into()).or_default();
             *turn += 1;
-            (*turn, name)
+            (*turn <= MAX_COPIES_OF_ONE_NODE).then_some((*turn, name))
         };
-        let names = names.into_iter().map(with_turn).sorted_by_key(|it| it.0).take(MAX_COPIES);
-        Ok(names.map(|(_, name)| Self { folder: folder.clone(), file, name }).collect())
+        let names = names.into_iter().filter_map(with_turn).sorted_by_key(|it| it.0);
+        names.map(|(_, name)| Self { folder: folder.clone(), file, name }).collect()
     }
 
     /// The pieces of the same file that a receipt names.
@@ -66,8 +85,13 @@ impl FileCopy {
         Self { folder: self.folder.clone(), file: self.file, name: name.into() }
     }
 
+    /// The name of the node in whose folder it is.
+    pub fn author(&self) -> &str {
+        self.name.split_once('/').map_or("", |it| it.0)
+    }
+
     pub fn is_by(&self, node: NodeId, rosters: &Rosters) -> bool {
-        self.name.split_once('/').is_some_and(|it| it.0 == rosters.latest().name(node))
+        self.author() == rosters.latest().name(node)
     }
 
     pub fn catalog(&self) -> String {

@@ -10,6 +10,7 @@
 //! | A keeper that deletes a file has first named the copy that it checked, in a folder that only it can write. | No liar can hide that copy from a keeper on a new disk. |
 //! | Whatever is read is checked by hash, and failing that, other copies are tried. | A wrong or missing object is a gap, and says nothing about any node. |
 //! | A keeper that lacks a file asks its peers first, and vouches only for blocks on its own disk. | No copy is deleted on the strength of an object that nobody has read. |
+//! | Nothing is given up unless the store has said that it is [absent](Found::Absent), in a listing that was not cut. | A store that fails, or refuses what correct nodes have put there, costs only time. |
 //! | Only threads of their own wait for the store. | Recording and recent questions go on without it. |
 
 mod anchor;
@@ -21,7 +22,7 @@ mod reader;
 
 pub use anchor::Anchor;
 pub use archive::{Archive, Traffic, cluster_folder};
-pub use archivist::{Archivist, Duty, Outlook};
+pub use archivist::{Archivist, Duty, Outlook, retrievers};
 pub use inquest_store::SEGMENT_BLOCKS;
-pub use objects::{Objects, Place, Version};
+pub use objects::{Found, Listing, Objects, Place, Version};
 pub use reader::Reader;

@@ -1,5 +1,6 @@
 //! The few things that are asked of an object store, and their real form.
 
+mod folder;
 mod s3;
 
 use std::io::{self, ErrorKind};
@@ -10,37 +11,63 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::{Builder, Runtime};
 
 /// A request gets this long, and as long as its bytes take on a slow link.
 const PATIENCE: Duration = Duration::from_secs(4);
 const SLOW_LINK_BYTES_PER_MS: u64 = 500;
+/// Longer names and versions fail a request, and no node makes one.
+const MAX_NAME_BYTES: usize = 255;
+const MAX_VERSION_BYTES: usize = 1_024;
+/// For each page.
 const LISTING_PATIENCE: Duration = Duration::from_secs(15);
 
 /// Which content of an object is meant, in a store that keeps what is overwritten or deleted.
 pub type Version = Option<String>;
 
-/// An object store. Each call blocks, for a bounded time. Nothing that it says is believed.
+/// What a store that works says of an object. One that fails gives an error, which says nothing of it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Found<T> {
+    There(T),
+    /// It has no such object or version, or that ends before the range.
+    Absent,
+    /// It refuses this object, for this reason. Its uploader can bring that about, and so can an operator.
+    Withheld(String),
+}
+
+impl<T> Found<T> {
+    pub fn there(self) -> Option<T> {
+        if let Self::There(it) = self { Some(it) } else { None }
+    }
+}
+
+/// In no order, and without names that no node would make.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Listing {
+    pub names: Vec<String>,
+    /// Whether it has stopped at its limit. Only if not is every other name absent.
+    pub is_cut: bool,
+}
+
+/// An object store. Each call blocks, for a bounded time. Nothing that it gives is believed unchecked.
 pub trait Objects: Send + Sync {
     /// Stores an object durably, unless there is one of that name. After an error it may be stored or not.
     fn create(&self, name: &str, bytes: Bytes) -> io::Result<()>;
     fn replace(&self, name: &str, bytes: Bytes) -> io::Result<()>;
-    /// As much of `range` as the object has, and its version. [`ErrorKind::NotFound`] if it has none of that.
+    /// As much of `range` as the object has, and its version.
     fn read(
         &self,
         name: &str,
         version: &Version,
         range: Range<u64>,
-    ) -> io::Result<(Bytes, Version)>;
-    /// The whole names of up to `most` objects under a folder, in no order.
-    fn list(&self, folder: &str, most: usize) -> io::Result<Vec<String>>;
-    /// The whole names of the folders right under one, in no order.
-    fn folders(&self, folder: &str) -> io::Result<Vec<String>>;
+    ) -> io::Result<Found<(Bytes, Version)>>;
+    /// The objects under a folder, by the rest of their names. It may stop once it has passed `most`.
+    fn list(&self, folder: &str, most: usize) -> io::Result<Listing>;
+    /// The same for the folders right under one.
+    fn folders(&self, folder: &str, most: usize) -> io::Result<Listing>;
     fn delete(&self, name: &str) -> io::Result<()>;
 }
 
@@ -55,10 +82,6 @@ impl FromStr for Place {
     type Err = String;
 
     fn from_str(url: &str) -> Result<Self, String> {
-        let is_plain = |part: &str| {
-            !["", ".", ".."].contains(&part)
-                && part.chars().all(|it| it.is_ascii_alphanumeric() || "-_.=".contains(it))
-        };
         match url.split_once("://") {
             Some(("file", folder)) if folder.starts_with('/') => Ok(Self::Folder(folder.into())),
             Some(("file", _)) => {
@@ -81,59 +104,94 @@ impl FromStr for Place {
 impl Place {
     /// Sends nothing yet. For S3, `variable` gives the `AWS_` settings, and nothing else is asked for a key.
     pub fn open(&self, variable: &dyn Fn(&str) -> Option<String>) -> io::Result<Arc<dyn Objects>> {
-        let (store, root): (Box<dyn ObjectStore>, _) = match self {
+        let (store, kind): (Box<dyn ObjectStore>, _) = match self {
             Self::S3 { bucket, prefix } => {
-                (Box::new(PrefixStore::new(s3::open(bucket, variable)?, prefix.as_str())), None)
+                let bucket = s3::Bucket::open(bucket, prefix, variable)?;
+                (bucket.store(), Kind::Bucket(bucket))
             }
             Self::Folder(root) => {
-                let store = LocalFileSystem::new_with_prefix(is_there(root)?).map_err(plain)?;
-                (Box::new(store.with_fsync(true).with_automatic_cleanup(true)), Some(root.clone()))
+                folder::is_there(root)?;
+                let store = LocalFileSystem::new_with_prefix(root).map_err(plain)?;
+                let store = store.with_fsync(true).with_automatic_cleanup(true);
+                (Box::new(store), Kind::Folder(root.clone()))
             }
         };
         let mut builder = Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).thread_name("archive-io").enable_all().build()?;
-        Ok(Arc::new(Real { store, root, runtime: Some(runtime) }))
+        Ok(Arc::new(Real { store, kind, runtime: Some(runtime) }))
     }
 }
 
 struct Real {
     store: Box<dyn ObjectStore>,
-    /// Of a folder. One that is gone, as when it is not mounted, must not pass for empty or be made anew.
-    root: Option<PathBuf>,
+    kind: Kind,
     runtime: Option<Runtime>,
 }
 
+enum Kind {
+    Bucket(s3::Bucket),
+    Folder(PathBuf),
+}
+
 impl Real {
+    /// A folder that is gone, as when it is not mounted, must not pass for empty or be made anew.
     fn wait<T>(
         &self,
         patience: Duration,
-        request: impl Future<Output = object_store::Result<T>>,
+        request: impl Future<Output = io::Result<T>>,
     ) -> io::Result<T> {
+        let is_there = async || match &self.kind {
+            Kind::Folder(root) => folder::on_thread(root, folder::is_there).await,
+            Kind::Bucket(_) => Ok(()),
+        };
         let attempt = async {
-            if let Some(root) = self.root.clone() {
-                tokio::task::spawn_blocking(move || is_there(&root).map(drop)).await??;
-            }
-            request.await.map_err(plain)
+            is_there().await?;
+            let outcome = request.await;
+            is_there().await.and(outcome)
         };
         let runtime = self.runtime.as_ref().expect("taken only on drop");
         let late = |_| io::Error::new(ErrorKind::TimedOut, "the store does not answer in time");
         runtime.block_on(async { tokio::time::timeout(patience, attempt).await.map_err(late)? })
+    }
+
+    fn listing(&self, within: &str, wants_folders: bool, most: usize) -> io::Result<Listing> {
+        let bucket = match &self.kind {
+            Kind::Bucket(bucket) => bucket,
+            Kind::Folder(root) => {
+                let list = move |it: &_| folder::list(it, wants_folders, most);
+                return self.wait(LISTING_PATIENCE, folder::on_thread(&root.join(within), list));
+            }
+        };
+        let (mut names, mut token) = (Vec::new(), None);
+        // A store may give pages that are short, or empty.
+        for _ in 0..s3::MAX_SHORT_PAGES + most / s3::PAGE_NAMES {
+            let page = bucket.page(within, wants_folders, token);
+            let (more, next) = self.wait(LISTING_PATIENCE, page)?;
+            names.extend(more);
+            token = next;
+            if token.is_none() || names.len() >= most {
+                break;
+            }
+        }
+        Ok(Listing { names, is_cut: token.is_some() })
     }
 }
 
 impl Objects for Real {
     fn create(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         let (path, patience) = (path(name)?, patience_for(bytes.len() as u64));
-        match self.wait(patience, self.store.put_opts(&path, bytes.into(), PutMode::Create.into()))
-        {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-            _ => Ok(()),
-        }
+        self.wait(patience, async {
+            match self.store.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
+                Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+                Err(error) => Err(plain(error)),
+            }
+        })
     }
 
     fn replace(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         let (path, patience) = (path(name)?, patience_for(bytes.len() as u64));
-        self.wait(patience, self.store.put(&path, bytes.into())).map(drop)
+        self.wait(patience, async { self.store.put(&path, bytes.into()).await.map_err(plain) })?;
+        Ok(())
     }
 
     fn read(
@@ -141,40 +199,52 @@ impl Objects for Real {
         name: &str,
         version: &Version,
         range: Range<u64>,
-    ) -> io::Result<(Bytes, Version)> {
-        let (path, patience) = (path(name)?, patience_for(range.end - range.start));
+    ) -> io::Result<Found<(Bytes, Version)>> {
+        // A liar's catalog can name anything.
+        let is_plain = name.len() <= MAX_NAME_BYTES
+            && name.split('/').all(is_plain)
+            && version.as_ref().is_none_or(|it| it.len() <= MAX_VERSION_BYTES);
+        let Some(path) = path(name).ok().filter(|_| is_plain) else { return Ok(Found::Absent) };
+        let patience = patience_for(range.end - range.start);
         let (start, range, version) = (range.start, Some(range.into()), version.clone());
-        self.wait(patience, async {
-            if self.root.is_some() && self.store.head(&path).await?.size <= start {
-                let (path, source) = (path.to_string(), "it ends before that range".into());
-                return Err(object_store::Error::NotFound { path, source });
+        let has_version = version.is_some();
+        let get = async {
+            if matches!(self.kind, Kind::Folder(_)) && self.store.head(&path).await?.size <= start {
+                return Ok(Found::Absent);
             }
             let options = GetOptions { range, version, ..GetOptions::default() };
             let found = self.store.get_opts(&path, options).await?;
             let version = found.meta.version.clone();
-            Ok((found.bytes().await?, version))
+            Ok(Found::There((found.bytes().await?, version)))
+        };
+        self.wait(patience, async {
+            get.await.or_else(|error| match (&self.kind, error) {
+                (Kind::Folder(_), object_store::Error::NotFound { .. }) => Ok(Found::Absent),
+                (Kind::Folder(_), error) => Err(plain(error)),
+                (Kind::Bucket(_), error) => s3::meaning(plain(error), has_version),
+            })
         })
     }
 
-    fn list(&self, folder: &str, most: usize) -> io::Result<Vec<String>> {
-        let folder = path(folder)?;
-        self.wait(LISTING_PATIENCE, async {
-            let names = self.store.list(Some(&folder)).map_ok(|it| it.location.to_string());
-            names.take(most).try_collect().await
-        })
+    fn list(&self, folder: &str, most: usize) -> io::Result<Listing> {
+        self.listing(folder, false, most)
     }
 
-    fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
-        let folder = path(folder)?;
-        let found = self.wait(LISTING_PATIENCE, self.store.list_with_delimiter(Some(&folder)))?;
-        Ok(found.common_prefixes.iter().map(Path::to_string).collect())
+    fn folders(&self, folder: &str, most: usize) -> io::Result<Listing> {
+        self.listing(folder, true, most)
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
-        match self.wait(PATIENCE, self.store.delete(&path(name)?)) {
-            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-            _ => Ok(()),
-        }
+        let outcome = match &self.kind {
+            Kind::Folder(root) if folder::is_draft(name) => {
+                let remove = |draft: &_| std::fs::remove_file(draft);
+                self.wait(PATIENCE, folder::on_thread(&root.join(name), remove))
+            }
+            _ => {
+                self.wait(PATIENCE, async { self.store.delete(&path(name)?).await.map_err(plain) })
+            }
+        };
+        outcome.or_else(|error| (error.kind() == ErrorKind::NotFound).then_some(()).ok_or(error))
     }
 }
 
@@ -185,32 +255,36 @@ impl Drop for Real {
     }
 }
 
-fn is_there(root: &PathBuf) -> io::Result<&PathBuf> {
-    let missing = || io::Error::other(format!("{} is not a folder here", root.display()));
-    root.is_dir().then_some(root).ok_or_else(missing)
+/// Whether a node or an operator would make this part of a name.
+fn is_plain(part: &str) -> bool {
+    !["", ".", ".."].contains(&part)
+        && part.chars().all(|it| it.is_ascii_alphanumeric() || "-_.=".contains(it))
 }
 
 fn path(name: &str) -> io::Result<Path> {
-    Path::parse(name).map_err(|error| io::Error::new(ErrorKind::NotFound, error))
+    Path::parse(name).map_err(io::Error::other)
 }
 
 fn patience_for(bytes: u64) -> Duration {
     PATIENCE + Duration::from_millis(bytes / SLOW_LINK_BYTES_PER_MS)
 }
 
+/// The rest of a store's complaint may repeat the request, with its token.
 fn plain(error: object_store::Error) -> io::Error {
-    use object_store::Error::{AlreadyExists, NotFound, PermissionDenied, Unauthenticated};
+    use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
     let kind = match error {
         NotFound { .. } => ErrorKind::NotFound,
-        AlreadyExists { .. } => ErrorKind::AlreadyExists,
         PermissionDenied { .. } | Unauthenticated { .. } => ErrorKind::PermissionDenied,
         _ => ErrorKind::Other,
     };
-    io::Error::new(kind, error.to_string().replace('\n', " "))
+    let text = error.to_string().replace('\n', " ");
+    io::Error::new(kind, text.split_inclusive("</Code>").next().unwrap_or_default())
 }
 
 #[cfg(test)]
 mod tests {
+    use itertools::Itertools;
+
     use super::*;
 
     #[test]
@@ -237,17 +311,21 @@ mod tests {
         for content in ["first", "second"] {
             objects.create("a/b", content.into()).unwrap();
         }
-        assert_eq!(objects.read("a/b", &None, 1..100).unwrap().0, "irst");
-        assert_eq!(objects.list("a", 9).unwrap(), ["a/b"]);
+        assert_eq!(objects.read("a/b", &None, 1..100).unwrap().there().unwrap().0, "irst");
+        assert_eq!(objects.list("a", 9).unwrap().names, ["b"]);
         objects.create("a/c/d", "".into()).unwrap();
-        assert_eq!(objects.folders("a").unwrap(), ["a/c"]);
-        assert_eq!(objects.list("a", 1).unwrap().len(), 1);
-        assert_eq!(objects.read("a/c/d", &None, 0..1).unwrap_err().kind(), ErrorKind::NotFound);
-        objects.delete("a/c/d").unwrap();
-        objects.delete("a/b").unwrap();
-        assert_eq!(objects.read("a/b", &None, 0..1).unwrap_err().kind(), ErrorKind::NotFound);
+        assert_eq!(objects.folders("a", 9).unwrap().names, ["c"]);
+        assert_eq!([1, 2].map(|most| objects.list("a", most).unwrap().is_cut), [true, false]);
+        assert_eq!(objects.read("a/c/d", &None, 0..1).unwrap(), Found::Absent);
+        // A put that was killed has left this.
+        std::fs::write(root.join("a/c/d#1"), "draft").unwrap();
+        for name in objects.list("a", 9).unwrap().names.iter().sorted().rev() {
+            objects.delete(&format!("a/{name}")).unwrap();
+        }
+        assert_eq!(objects.read("a/b", &None, 0..1).unwrap(), Found::Absent);
+        assert_eq!(objects.list("a", 9).unwrap(), Listing::default());
         std::fs::remove_dir(&root).unwrap();
         assert!(objects.list("a", 9).is_err() && objects.create("a/b", "".into()).is_err());
-        assert!(!root.exists());
+        assert!(objects.read("a/b", &None, 0..1).is_err() && !root.exists());
     }
 }

@@ -32,6 +32,8 @@ const KEPT: Duration = Duration::from_secs(10);
 /// A request that has failed is not made again for each page.
 const FAILURE_KEPT: Duration = Duration::from_secs(1);
 const MAX_LISTINGS: usize = 256;
+/// How many copies of a file a question tries.
+const MAX_COPIES: usize = 16;
 
 /// Clones share their cache.
 #[derive(Clone)]
@@ -120,7 +122,10 @@ impl Reader {
         };
         let checked = store.read_stub(file, |catalog| catalog.frame(number));
         checked.and_then(&mut read_in).or_else(|| {
-            let list = || FileCopy::listed(&self.archive, &folder, file).ok();
+            let list = || {
+                let copies = FileCopy::listed(&self.archive, &folder, file).ok()?;
+                Some(Vec::from_iter(copies.into_iter().take(MAX_COPIES)))
+            };
             self.cached(&self.listings, &folder.catalogs(file), list)?.iter().find_map(|copy| {
                 let stub = self.window(copy.catalog(), None, 0..MAX_CATALOG_BYTES)?;
                 let (receipt, catalog) = Receipt::split(&stub)?;
@@ -131,7 +136,8 @@ impl Reader {
 
     fn window(&self, name: String, version: Version, range: Range<u64>) -> Option<Bytes> {
         let id = (name, version, range.clone());
-        self.cached(&self.windows, &id, || Some(self.archive.read(&id.0, &id.1, range).ok()?.0))
+        let read = || Some(self.archive.read(&id.0, &id.1, range).ok()?.there()?.0);
+        self.cached(&self.windows, &id, read)
     }
 
     /// Threads that want the same wait for one request.

@@ -243,6 +243,9 @@ fn horizon(fleet: &Fleet) -> String {
     let Fleet { horizon, seal_height, .. } = fleet;
     let (lag, lead) = (span(fleet.horizon_lag_ms), span(fleet.horizon_lead_ms));
     match fleet.horizon_state {
+        HorizonState::Stale if *seal_height == 0 => {
+            "HORIZON none: no node in reach has a seal".into()
+        }
         HorizonState::Current => {
             format!("HORIZON {horizon}, {lag} behind now (seal {seal_height})")
         }

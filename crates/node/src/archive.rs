@@ -8,12 +8,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use inquest_archive::{Anchor, Archive, Archivist, Duty, Objects, Outlook, Place, Reader};
+use inquest_archive::{
+    Anchor, Archive, Archivist, Duty, Objects, Outlook, Place, Reader, retrievers,
+};
 use inquest_check::Certified;
 use inquest_log::{Head, Packed, PageId};
 use inquest_net::ArchiveReport;
+use inquest_proto::Input;
 use inquest_proto::copies::Wholeness;
-use inquest_proto::{Input, Message};
 use inquest_roster::{COPIES, NodeId};
 use inquest_store::{Archived, LogStore, SignedBlock};
 use parking_lot::Mutex;
@@ -177,7 +179,7 @@ fn keep_archiving(handler: &RequestHandler, reader: Reader, goes_on: &dyn Fn() -
         let mut has_more = false;
         handler.shelf.set_archive(Arc::new(reader.under(handler.cluster().rosters().clone())));
         for store in handler.shelf.logs().iter().take_while(|_| goes_on()) {
-            retrieve_if_wanted(handler, &archivist);
+            retrieve_if_wanted(handler, &mut archivist);
             has_more |= tend(handler, &mut archivist, store);
             let outlook = archivist.outlook();
             let before = std::mem::replace(&mut *board.archiving.outlook.lock(), outlook.clone());
@@ -206,44 +208,33 @@ fn keep_anchoring(handler: &RequestHandler, reader: Reader, goes_on: &dyn Fn() -
     let mut anchor = Anchor::new(board.me, reader.archive().clone());
     while goes_on() {
         let seen = board.seen.lock().clone();
-        let outcome = anchor.tend(seen.as_ref(), handler.cluster().rosters());
-        let trouble = outcome.as_ref().err().map(io::Error::to_string);
-        let had_failed =
-            std::mem::replace(&mut *board.archiving.anchor_trouble.lock(), trouble).is_some();
-        match outcome {
-            Ok(Some(saved)) => {
-                let message = Message::Seal(inquest_seal::Message::Seen(Some(saved)));
-                handler.inboxes.tell(&Input::Message { from: board.me, message });
-            }
-            Err(why) if !had_failed => {
-                tracing::error!("the archive fails to keep the seals: {why}")
-            }
-            _ => {}
+        let tell = |found| handler.inboxes.tell(&Input::Archived(found));
+        let trouble = anchor.tend(seen.as_ref(), handler.cluster().rosters(), tell).err();
+        let trouble = trouble.map(|it| it.to_string());
+        let before =
+            std::mem::replace(&mut *board.archiving.anchor_trouble.lock(), trouble.clone());
+        if let (None, Some(why)) = (before, trouble) {
+            tracing::error!("the archive fails to keep the seals: {why}");
         }
         thread::sleep(REST);
     }
 }
 
-/// Its own log is left alone, since no thief must be able to put a block there. Its witnesses give it that.
-fn retrieve_if_wanted(handler: &RequestHandler, archivist: &Archivist) {
+/// For the logs that it witnesses, and for its own if that has no witness.
+fn retrieve_if_wanted(handler: &RequestHandler, archivist: &mut Archivist) {
     let (me, retrieval) = (handler.board.me, &handler.board.archiving.retrieval);
     let Some(number) = retrieval.lock().wanted else { return };
     let cluster = handler.cluster();
-    let is_witnessed = |&owner: &NodeId| {
-        cluster.rosters().duties().witness_line(owner).take(COPIES).any(|it| it == me)
-    };
-    let mut outcome = Ok(());
-    for owner in cluster.roster().members().map(|it| it.0).filter(is_witnessed) {
-        let store = handler.shelf.log(owner);
-        outcome = outcome.and(store.and_then(|it| archivist.retrieve(&it, cluster.rosters())));
-    }
+    let owners = cluster.roster().members().map(|it| it.0);
+    let owners = owners.filter(|&owner| retrievers(owner, cluster.rosters()).contains(&me));
+    let stores = owners.map(|owner| handler.shelf.log(owner)).collect::<io::Result<Vec<_>>>();
+    let outcome = stores.and_then(|stores| archivist.retrieve(&stores, cluster.rosters()));
     let last = Some((number, outcome.map_err(|it| brief(&it.to_string()))));
     *retrieval.lock() = Retrieval { wanted: None, last };
 }
 
-/// The rest of a store's complaint may repeat the request, with its token.
 fn brief(trouble: &str) -> String {
-    trouble.split("<Message>").next().unwrap_or_default().chars().take(MAX_TROUBLE_CHARS).collect()
+    trouble.chars().take(MAX_TROUBLE_CHARS).collect()
 }
 
 fn tend(handler: &RequestHandler, archivist: &mut Archivist, store: &LogStore) -> bool {

@@ -93,6 +93,8 @@ pub enum Input {
     RolledBack(LostSpan),
     /// From the notary, for the witness: each row that the node starts with, and its own once it is retired.
     SavedRow(Arc<inquest_check::seal::Excerpt>),
+    /// For the notary: the seal that the archive has of it, unchecked, or the store's word that there is none.
+    Archived(Option<Arc<inquest_check::seal::Excerpt>>),
     /// From the witness, for the auditor.
     Grown(Grown),
     /// From the notary, for the auditor: the last volume of the fleet's notes, whenever it changes.
@@ -107,6 +109,7 @@ impl Input {
             Self::Write(_) | Self::Watch { .. } | Self::WantSeal => &[Role::Owner],
             Self::AcceptLoss(..) | Self::RolledBack(_) | Self::Connected(_) => &[Role::Owner],
             Self::Seal(_) | Self::SavedRow(_) => &[Role::Witness],
+            Self::Archived(_) => &[Role::Notary],
             Self::Announced(_) => &[Role::Witness, Role::Notary],
             Self::Grown(_) | Self::LastVolume(_) => &[Role::Auditor],
             Self::Message { message, .. } => message.roles(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use inquest_check::{LostSpan, Seal};
 use inquest_log::{Extension, Head, Log};
-use inquest_roster::{Rosters, Signed, Time};
+use inquest_roster::{Rosters, Signed, Time, encode};
 use inquest_seal::Sealing;
 use inquest_seal::recovery::{Inventory, Link, LogCopy};
 use inquest_store::{Label, LogStore, SEGMENT_BLOCKS, Shelf};
@@ -72,15 +72,18 @@ pub fn inventory(
         copies.extend(below_tail.into_iter().take(MAX_RUNS).map(part));
         let mut parts = all_ends_below_gaps(&store).map(part);
         copies.extend(parts.find(|it| it.whole_from == 0 || it.has_snapshot));
-        copies.extend(store.branches().filter_map(|branch| remains_of(&store, &branch)));
+        copies.extend(store.branches().filter_map(|branch| unlisted(&store, &branch, rosters)));
     }
     Inventory { clock, sealing, copies }
 }
 
-/// What is left of a branch that the roster lists with a head which nobody has. It can be listed in its turn.
-fn remains_of(log: &LogStore, branch: &LogStore) -> Option<LogCopy> {
-    let tail =
-        branch.head().filter(|it| branch.has_lost_end() && log.branch(&it.body).is_none())?;
+/// A branch that came from the archive, or what is left of one that the roster lists with a head which nobody has.
+fn unlisted(log: &LogStore, branch: &LogStore, rosters: &Rosters) -> Option<LogCopy> {
+    let tail = branch.head().filter(|tail| match log.branch(&tail.body) {
+        Some(_) => rosters.left_branches(log.owner()).all(|it| it.head != encode(tail)),
+        None => branch.has_lost_end(),
+    })?;
+    while branch.survey() {}
     let (whole_from, (rows, noted)) = (branch.whole_from(), Default::default());
     let has_snapshot = reaches_snapshot(branch, &tail.body, whole_from);
     let restarts = restarts(branch, &branch.tail()?);

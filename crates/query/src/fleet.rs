@@ -178,7 +178,11 @@ impl Asker {
             .collect();
         let ((unserved, later), seal) = match sealed {
             Ok(sealed) => sealed,
-            Err(error) => return self.status_without_table(&sealing, waiting).await.ok_or(error),
+            Err(error) => {
+                let archive = ArchiveStatus::of(cluster.rosters(), &reports);
+                let fleet = self.status_without_table(&sealing, waiting).await;
+                return fleet.map(|it| Fleet { archive, ..it }).ok_or(error);
+            }
         };
         let skews: BTreeMap<_, _> = reports.iter().map(|(&node, it)| (node, it.skew_ms)).collect();
         let (mut current, mut former) = (BTreeMap::new(), BTreeMap::new());
@@ -260,7 +264,15 @@ impl Asker {
     ) -> Option<Fleet> {
         let cluster = self.cluster();
         let (roster, why) = (cluster.roster(), needs_recovery(&cluster, sealing, false)?);
-        let (seen, skews) = (self.seen_after(None).await?, BTreeMap::new());
+        // Only the archive may have a seal.
+        let unsealed = || Fleet {
+            horizon: Time(0).to_string(),
+            horizon_lag_ms: Time::now().0,
+            horizon_state: HorizonState::Stale,
+            roster_version: roster.version,
+            ..Fleet::default()
+        };
+        let (seen, skews) = (self.seen_after(None).await, BTreeMap::new());
         Some(Fleet {
             table_height: Some(0),
             overdue: roster.active().map(|node| roster.name(node)).collect(),
@@ -270,7 +282,7 @@ impl Asker {
                 .members()
                 .map(|(node, _)| describe(&cluster, None, node, &skews))
                 .collect(),
-            ..Fleet::with_horizon(&seen, roster.version)
+            ..seen.map_or_else(unsealed, |it| Fleet::with_horizon(&it, roster.version))
         })
     }
 

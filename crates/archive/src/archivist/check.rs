@@ -1,22 +1,22 @@
 //! Reads a copy back from the store. This alone lets a keeper delete a file.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inquest_log::{Head, Packed, Page, PageRef, PageSet, Pages, Read};
+use inquest_log::{Head, Packed, Page, PageId, PageRef, PageSet, Pages, Read};
 use inquest_store::{
-    Catalog, Label, MAX_CATALOG_BYTES, Receipt, SEGMENT_BLOCKS, SignedBlock, Slots,
+    Catalog, Frame, Label, MAX_CATALOG_BYTES, Ranges, Receipt, SEGMENT_BLOCKS, SignedBlock, Slots,
 };
+use parking_lot::Mutex;
 
 use super::{Job, paced};
+use crate::Found;
 use crate::copy::{FileCopy, is_proven, is_under, part_of};
-use crate::reader::NARROW_WINDOW_BYTES;
 
-const WHOLE_WINDOW_BYTES: u64 = 4 << 20;
+pub(super) const WHOLE_WINDOW_BYTES: u64 = 4 << 20;
 
 pub(super) struct Passed {
     pub receipt: Receipt,
@@ -28,7 +28,7 @@ pub(super) struct Passed {
 }
 
 /// A copy that is being read, past every cache.
-struct Reading<'a> {
+pub(super) struct Reading<'a> {
     job: &'a Job<'a>,
     pieces: FileCopy,
     is_own: bool,
@@ -36,7 +36,7 @@ struct Reading<'a> {
     /// The catalog's own.
     forks: PageSet,
     width: u64,
-    fetched: RefCell<Fetched>,
+    fetched: Mutex<Fetched>,
 }
 
 #[derive(Default)]
@@ -46,6 +46,8 @@ struct Fetched {
     /// Of each piece, as the receipt has it or as it was first read. An uploader that overwrites it then changes nothing.
     versions: BTreeMap<u64, String>,
     error: Option<io::Error>,
+    /// Why the store has refused a piece.
+    withheld: Option<String>,
 }
 
 impl Job<'_> {
@@ -65,10 +67,25 @@ impl Job<'_> {
         anchor: &Head,
         own: &Slots,
     ) -> io::Result<Option<Passed>> {
-        let Some(reading) = Reading::open(self, copy, WHOLE_WINDOW_BYTES)? else { return Ok(None) };
+        let (passed, withheld) = match Reading::open(self, copy, WHOLE_WINDOW_BYTES)? {
+            Found::There(reading) => (self.check_all(&reading, anchor, own)?, reading.withheld()),
+            Found::Absent => (None, None),
+            Found::Withheld(why) => (None, Some(why)),
+        };
+        // A liar can have only its own uploads withheld.
+        let refusal = withheld.filter(|_| copy.is_by(self.me, self.rosters));
+        refusal.map_or(Ok(passed), |why| Err(io::Error::other(why)))
+    }
+
+    fn check_all(
+        &self,
+        reading: &Reading,
+        anchor: &Head,
+        own: &Slots,
+    ) -> io::Result<Option<Passed>> {
         let (mut own, mut last, mut has_all) = (own.blocks().peekable(), None, true);
         let pages = self.reaching.in_passing();
-        for number in blocks_of(copy) {
+        for number in blocks_of(&reading.pieces) {
             let is_own = own.next_if_eq(&number).is_some();
             if !reading.lists(number) {
                 if is_own && self.provable(number, anchor).is_some() {
@@ -93,45 +110,19 @@ impl Job<'_> {
         Ok(last.map(|last| reading.passed(last, has_all)))
     }
 
-    /// For a keeper that has nothing to delete: a copy passes if its last block does, and the `wanted` one.
-    pub(super) fn spot_check(
-        &self,
-        copy: &FileCopy,
-        anchor: &Head,
-        wanted: Option<u64>,
-    ) -> io::Result<Option<Passed>> {
-        let Some(reading) = Reading::open(self, copy, NARROW_WINDOW_BYTES)? else {
-            return Ok(None);
-        };
-        let Some(last) = reading.last() else { return Ok(None) };
-        let pages = self.reaching.in_passing();
-        if let Some(wanted) = wanted.filter(|&it| it != last)
-            && reading.proven(wanted, anchor, &pages)?.is_none()
-        {
-            return Ok(None);
-        }
-        Ok(reading.proven(last, anchor, &pages)?.map(|block| reading.passed(*block.head(), false)))
-    }
-
-    /// The last block of a copy, if the log's owner has signed it.
-    pub(super) fn last_signed(&self, copy: &FileCopy) -> io::Result<Option<SignedBlock>> {
-        let reading = Reading::open(self, copy, NARROW_WINDOW_BYTES)?;
-        let block = reading.and_then(|it| Some(it.block(it.last()?))).transpose()?.flatten();
-        Ok(block.filter(|it| self.is_signed(it)))
-    }
-
     pub(super) fn is_signed(&self, block: &SignedBlock) -> bool {
         block.is_signed_by(self.rosters, self.store.owner()) && block.outline().is_some()
     }
 }
 
 impl<'a> Reading<'a> {
-    fn open(job: &'a Job, copy: &FileCopy, width: u64) -> io::Result<Option<Self>> {
-        let stub = match job.archive.read(&copy.catalog(), &None, 0..MAX_CATALOG_BYTES) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            found => found?.0,
+    pub fn open(job: &'a Job, copy: &FileCopy, width: u64) -> io::Result<Found<Self>> {
+        let stub = match job.archive.read(&copy.catalog(), &None, 0..MAX_CATALOG_BYTES)? {
+            Found::There((stub, _)) => stub,
+            Found::Absent => return Ok(Found::Absent),
+            Found::Withheld(why) => return Ok(Found::Withheld(why)),
         };
-        let Some((receipt, catalog)) = Receipt::split(&stub) else { return Ok(None) };
+        let Some((receipt, catalog)) = Receipt::split(&stub) else { return Ok(Found::Absent) };
         let forks_of = |number| Catalog(&|range| part_of(&catalog, range)).forks(number);
         // Entries may overlap, and a file has about one fork for each block.
         let forks = blocks_of(copy)
@@ -141,25 +132,60 @@ impl<'a> Reading<'a> {
             .collect();
         let (pieces, is_own) = (copy.named(&receipt.copy), copy.is_by(job.me, job.rosters));
         let fetched = Fetched { versions: receipt.versions, ..Fetched::default() }.into();
-        Ok(Some(Self { job, pieces, is_own, catalog, forks, width, fetched }))
+        Ok(Found::There(Self { job, pieces, is_own, catalog, forks, width, fetched }))
+    }
+
+    pub fn withheld(&self) -> Option<String> {
+        self.fetched.lock().withheld.clone()
+    }
+
+    /// For a keeper that has nothing to delete: a copy passes if its last block does, and the `wanted` one.
+    pub fn spot_check(&self, anchor: &Head, wanted: Option<u64>) -> io::Result<Option<Passed>> {
+        let Some(last) = self.last_before(u64::MAX) else { return Ok(None) };
+        let pages = self.job.reaching.in_passing();
+        if let Some(wanted) = wanted.filter(|&it| it != last)
+            && self.proven(wanted, anchor, &pages)?.is_none()
+        {
+            return Ok(None);
+        }
+        Ok(self.proven(last, anchor, &pages)?.map(|block| self.passed(*block.head(), false)))
     }
 
     fn lists(&self, number: u64) -> bool {
         Catalog(&|range| part_of(&self.catalog, range)).frame(number).is_some()
     }
 
-    /// The last block that the catalog lists.
-    fn last(&self) -> Option<u64> {
-        blocks_of(&self.pieces).rfind(|&it| self.lists(it))
+    /// The last block before `end` that the catalog lists.
+    pub fn last_before(&self, end: u64) -> Option<u64> {
+        blocks_of(&self.pieces).rfind(|&it| it < end && self.lists(it))
     }
 
     /// Checked only against its checksum.
-    fn block(&self, number: u64) -> io::Result<Option<SignedBlock>> {
+    pub fn block(&self, number: u64) -> io::Result<Option<SignedBlock>> {
+        self.in_frame(number, |frame, frames| frame.block(frames))
+    }
+
+    /// Checked against its hash.
+    pub fn page(&self, reference: &PageRef) -> io::Result<Option<Arc<Page>>> {
+        let PageId { block, index, .. } = reference.id;
+        match self.forks.page(reference) {
+            Ok(fork) => Ok(Some(fork)),
+            Err(_) => self.in_frame(block, |frame, frames| {
+                PageSet::from_iter(frame.page(index, frames)).page(reference).ok()
+            }),
+        }
+    }
+
+    fn in_frame<T>(
+        &self,
+        number: u64,
+        read: impl FnOnce(Frame, Ranges) -> Option<T>,
+    ) -> io::Result<Option<T>> {
         let catalog = Catalog(&|range| part_of(&self.catalog, range));
         let frames =
             |range| self.pieces.frames(range, self.width, |piece, range| self.window(piece, range));
-        let block = catalog.frame(number).and_then(|frame| frame.block(&frames));
-        self.fetched.borrow_mut().error.take().map_or(Ok(block), Err)
+        let found = catalog.frame(number).and_then(|frame| read(frame, &frames));
+        self.fetched.lock().error.take().map_or(Ok(found), Err)
     }
 
     /// None if the block is missing or wrong, or the catalog has other forks for it.
@@ -177,27 +203,29 @@ impl<'a> Reading<'a> {
     }
 
     fn window(&self, piece: u64, range: Range<u64>) -> Option<Bytes> {
-        let Fetched { window, versions, error } = &mut *self.fetched.borrow_mut();
+        let Fetched { window, versions, error, withheld } = &mut *self.fetched.lock();
         if window.as_ref().is_none_or(|it| (it.0, it.1) != (piece, range.start)) {
             let (name, start) = (self.pieces.piece(piece), range.start);
             let read = paced(|| {
                 let found = self.job.archive.read(&name, &versions.get(&piece).cloned(), range)?;
-                let length = found.0.len();
+                let length = if let Found::There((bytes, _)) = &found { bytes.len() } else { 0 };
                 Ok((found, length))
             });
-            let note =
-                |it: io::Error| *error = Some(it).filter(|it| it.kind() != ErrorKind::NotFound);
-            let (bytes, version) = read.map_err(note).ok()?;
+            let found = read.map_err(|it| *error = Some(it)).ok()?;
+            if let Found::Withheld(why) = &found {
+                *withheld = Some(why.clone());
+            }
+            let (bytes, version) = found.there()?;
             versions.extend(version.map(|it| (piece, it)));
             *window = Some((piece, start, bytes));
         }
         window.as_ref().map(|it| it.2.clone())
     }
 
-    fn passed(self, last: Head, has_all: bool) -> Passed {
-        let Self { pieces, is_own, catalog, fetched, .. } = self;
-        let receipt = Receipt { copy: pieces.name, versions: fetched.into_inner().versions, last };
-        Passed { receipt, catalog, has_all, is_own }
+    fn passed(&self, last: Head, has_all: bool) -> Passed {
+        let (copy, versions) = (self.pieces.name.clone(), self.fetched.lock().versions.clone());
+        let (receipt, catalog) = (Receipt { copy, versions, last }, self.catalog.clone());
+        Passed { receipt, catalog, has_all, is_own: self.is_own }
     }
 }
 

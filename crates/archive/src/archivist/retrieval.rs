@@ -1,134 +1,285 @@
-//! Takes the last archived files of a log back onto a witness's disk, before an operator gives anything up.
+//! Takes back onto the disk what only the archive has of a log.
 //!
-//! Once a log's keepers have all lost their disks or come back on old backups, the archive has a later part of
-//! it than any node, and no sealed head leads there. Afterwards the witness is as if it had been restored from a
-//! backup of that part's end. So `recover` and `accept-loss` need no rule of their own for it.
+//! | the archive has blocks | they are taken | as |
+//! |---|---|---|
+//! | beyond the tail | before an operator gives anything up | the tail, with the files back to a snapshot |
+//! | in a hole | then too, and whenever no peer fills it | blocks below a hole, or a branch if nothing proves them |
+//! | of another history | then too, and once a recovery has put their time in doubt | a branch |
 //!
-//! Only the owner's signature is behind those blocks, as it is behind any tail that a witness shows.
+//! Afterwards the keeper is like one whose disk has survived. So `recover`, `accept-loss` and the return of late
+//! writes need no rule of their own for the archive. What no sealed head proves has only the owner's signature
+//! behind it, as any tail has that a witness shows.
 
-use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::cmp::Reverse;
+use std::io;
+use std::ops::Range;
 
-use inquest_log::{Head, Log, Page, PageRef, PageSet, Pages, Read, Unread};
-use inquest_store::{SEGMENT_BLOCKS, SignedBlock};
+use inquest_log::Head;
+use inquest_roster::Doubt;
+use inquest_store::{LogStore, SEGMENT_BLOCKS, SignedBlock};
 
-use super::Job;
-use super::upkeep::adopt;
-use crate::copy::FileCopy;
+use super::search::{Doubts, Search};
+use super::{Job, retrievers};
 
 /// So much is stored with one sync.
 const RUN_BYTES: usize = 8 << 20;
+/// Of the histories that one doubt has left behind. A lying owner can sign any number.
+const MAX_BRANCHES: usize = 4;
+
+/// Why a hole is looked for in the archive.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Occasion {
+    /// No peer gives its blocks.
+    Repair,
+    /// An operator is about to give up what no disk has.
+    Loss,
+}
 
 impl Job<'_> {
-    /// It may have stored some or all although it fails. To call it again goes on from there.
-    pub(super) fn retrieve(&self) -> io::Result<()> {
-        let (tail, mut outcome) = (self.store.head().map(|it| it.body), Ok(()));
-        if let Some(end) = self.best_end(&tail.unwrap_or(Head::EMPTY), &mut outcome)?
-            && (Some(*end.head()) == tail || self.store.append_after(tail, &end)?)
-        {
-            self.fill_below(&end)?;
-            let log = self.rosters.latest().name(self.store.owner());
-            tracing::warn!(%log, "took a log back from the archive, up to {}", end.head().closed);
+    /// Stores the last archived block, if that is beyond the tail. It may have done so although it fails.
+    pub(super) fn take_end(&self) -> io::Result<()> {
+        let (search, mut doubts) = (Search::new(self), Doubts::default());
+        let stored = self.store.head().map(|it| it.body);
+        let tail = stored.unwrap_or(Head::EMPTY);
+        let (mut best, mut other) = (None, None);
+        for copies in search.files(tail.blocks.saturating_sub(1) / SEGMENT_BLOCKS..=u64::MAX)? {
+            for end in search.ends(&copies, u64::MAX, &mut doubts)? {
+                if end.head().blocks <= tail.blocks && self.store.has(end.head()) {
+                    continue;
+                }
+                // The way between the two may have expired, or have a hole.
+                let is_later = tail.closed < end.head().closed;
+                let extends = search.links(end.head(), &tail)?.unwrap_or(is_later);
+                if extends {
+                    self.keep_better(&mut best, end);
+                } else if self.is_beyond_doubt(&end)
+                    && search.links(&tail, end.head())? == Some(false)
+                {
+                    self.keep_better(&mut other, end);
+                }
+            }
+            if best.iter().chain(&other).any(|it| self.is_beyond_doubt(it)) {
+                break;
+            }
         }
-        outcome
+        if let Some(end) = best.filter(|it| self.may_trust(it))
+            && self.store.append_after(stored, &end)?
+        {
+            self.report("the end of a log", &end);
+        }
+        other.iter().try_for_each(|end| self.take_branch(end))?;
+        doubts.settle(self)
     }
 
-    /// The last archived block of a log that begins with `tail`. One that a recovery may have left behind, or
-    /// that a thief of a former key may have signed, is taken only for want of another. A copy that cannot be
-    /// read is noted in `outcome`, and hides no other.
-    fn best_end(
-        &self,
-        tail: &Head,
-        outcome: &mut io::Result<()>,
-    ) -> io::Result<Option<SignedBlock>> {
-        let names = self.archive.folders(&self.folder.parts()[0])?;
-        let mut files =
-            Vec::from_iter(names.iter().filter_map(|it| it.parse::<u32>().ok()).map(u64::from));
-        files.retain(|file| (file + 1) * SEGMENT_BLOCKS >= tail.blocks);
-        files.sort_unstable();
-        let rank = |block: &SignedBlock| (self.is_beyond_doubt(block), block.head().closed);
-        let mut best = None;
-        while let Some(file) = files.pop().filter(|_| !best.iter().any(|it| rank(it).0)) {
-            for copy in FileCopy::listed(self.archive, &self.folder, file)? {
-                let better = self.last_signed(&copy).and_then(|end| match end {
-                    Some(end) if best.as_ref().map(rank) < Some(rank(&end)) => {
-                        Ok(self.extends(end.head(), tail)?.then_some(end))
-                    }
-                    _ => Ok(None),
-                });
-                match better {
-                    Ok(end) => best = end.or(best),
-                    Err(error) if error.kind() == ErrorKind::TimedOut => return Err(error),
-                    Err(error) => *outcome = Err(error),
+    /// Afterwards each hole is one that the archive has too. After an error, another call goes on from there.
+    pub(super) fn take_holes(&self) -> io::Result<()> {
+        let mut above = u64::MAX;
+        while let Some(tail) = self.store.head()
+            && let Some(hole) = self.holes().find(|it| it.end < above)
+        {
+            above = hole.end;
+            self.take_gap(&tail.body, hole.end, Occasion::Loss)?;
+        }
+        Ok(())
+    }
+
+    /// Takes the last that the archive has of the gap before block `end`: a stub, or up to one file of blocks.
+    /// Whether the gap ends there no longer.
+    pub(super) fn take_gap(&self, anchor: &Head, end: u64, occasion: Occasion) -> io::Result<bool> {
+        if self.may_stay_archived(anchor, end, occasion) && self.adopt_below(end)? {
+            return Ok(true);
+        }
+        let Some(above) = self.store.label(end) else { return Ok(false) };
+        if let Some(block) = Search::new(self).block(&above.previous)? {
+            self.store.fill(std::slice::from_ref(&block))?;
+            return self.fill_file(&block).map(|()| true);
+        }
+        let start = self.store.last_before(end).map_or(0, |it| it + 1).max(self.store.floor());
+        let (search, mut doubts) = (Search::new(self), Doubts::default());
+        let (mut proven, mut unproven) = (None, None);
+        for copies in search.files(start / SEGMENT_BLOCKS..=(end - 1) / SEGMENT_BLOCKS)? {
+            for block in search.ends(&copies, end, &mut doubts)? {
+                if block.number() < start || block.head().closed > above.previous.closed {
+                    continue;
+                }
+                match search.links(&above.head.body, block.head())? {
+                    Some(true) => self.keep_better(&mut proven, block),
+                    Some(false) => {}
+                    None => self.keep_better(&mut unproven, block),
+                }
+            }
+            if proven.is_some() || unproven.iter().any(|it| self.is_beyond_doubt(it)) {
+                break;
+            }
+        }
+        let trusted = unproven.take_if(|it| occasion == Occasion::Loss && self.may_trust(it));
+        if let Some(block) = proven.or(trusted) {
+            self.store.fill_under(&above.head.body, std::slice::from_ref(&block))?;
+            self.fill_file(&block)?;
+            self.report("a part below a hole", &block);
+        } else if let Some(block) = unproven {
+            self.take_branch(&block)?;
+        }
+        doubts.settle(self).map(|()| false)
+    }
+
+    /// Keeps the last that the archive has of each history which ends within that `doubt`, and is not the log's.
+    pub(super) fn take_abandoned(&self, doubt: &Doubt) -> io::Result<()> {
+        let Some(tail) = self.store.head().map(|it| it.body) else { return Ok(()) };
+        let ends_before = |file: &u64| {
+            let last = self.store.dated((file + 1) * SEGMENT_BLOCKS - 1);
+            last.is_some_and(|(_, closed)| closed <= doubt.from)
+        };
+        let files = self.store.stubs().into_keys().chain(self.store.files());
+        let first = files.filter(ends_before).max().map_or(0, |it| it + 1);
+        let (search, mut doubts, mut left) = (Search::new(self), Doubts::default(), Vec::new());
+        for copies in search.files(first..=u64::MAX)?.iter().rev() {
+            let ends = search.ends(copies, u64::MAX, &mut doubts)?;
+            if !ends.is_empty() && ends.iter().all(|it| it.head().closed > doubt.until) {
+                break;
+            }
+            let is_within =
+                |it: &SignedBlock| doubt.from < it.head().closed && it.head().closed <= doubt.until;
+            for end in ends.into_iter().filter(is_within) {
+                if search.links(&tail, end.head())? != Some(true) {
+                    // One incarnation writes one history, of which a later file has more.
+                    left.retain(|it: &SignedBlock| {
+                        it.label.head.incarnation != end.label.head.incarnation
+                    });
+                    left.push(end);
+                    left.sort_by_key(|it| Reverse(it.head().closed));
+                    left.truncate(MAX_BRANCHES);
                 }
             }
         }
-        Ok(best)
+        left.iter().try_for_each(|end| self.take_branch(end))?;
+        doubts.settle(self)
+    }
+
+    /// Keeps a stub for the first copy of the file that passes a spot check. Whether there was one.
+    pub(super) fn adopt(&self, anchor: &Head, file: u64, wanted: Option<u64>) -> io::Result<bool> {
+        let passed = Search::new(self).find(file, |copy| copy.spot_check(anchor, wanted))?;
+        passed.map_or(Ok(false), |it| self.store.keep_stub(&it.receipt, &it.catalog).map(|()| true))
+    }
+
+    /// Whether the archive has the block before `end`. Then the floor rises above its file.
+    fn adopt_below(&self, end: u64) -> io::Result<bool> {
+        let Some(next) = self.store.label(end.next_multiple_of(SEGMENT_BLOCKS)) else {
+            return Ok(false);
+        };
+        self.adopt(&next.head.body, (end - 1) / SEGMENT_BLOCKS, Some(end - 1))
+    }
+
+    /// Whether the file of the block before `end` need not be on the disk: a snapshot follows it there, and it is old.
+    /// An operator does not wait for the rest, which has been due before.
+    fn may_stay_archived(&self, anchor: &Head, end: u64, occasion: Occasion) -> bool {
+        let (next, store) = (end.next_multiple_of(SEGMENT_BLOCKS), self.store);
+        let hot_ms = self.rosters.least_hot_ms().unwrap_or(u64::MAX);
+        // The way to the snapshot may lead into the gap itself, so this goes by the first block after the file.
+        let is_old = store.label(next).is_some_and(|it| {
+            occasion == Occasion::Loss || anchor.closed.ms_since(it.previous.closed) >= hot_ms
+        });
+        // The anchor's snapshot may be in a hole.
+        let near = store.last_before(next + SEGMENT_BLOCKS).and_then(|it| store.label(it));
+        let mut heads = [*anchor].into_iter().chain(near.map(|it| it.head.body));
+        is_old && heads.any(|head| self.due_until(&head, 0) >= next)
+    }
+
+    fn holes(&self) -> impl Iterator<Item = Range<u64>> {
+        while self.store.survey() {}
+        self.store.holes().into_iter()
+    }
+
+    /// Stores the blocks before `last` in its file, down to one that the disk has or the archive lacks.
+    fn fill_file(&self, last: &SignedBlock) -> io::Result<()> {
+        self.fill_down(self.store, last, |block| {
+            let previous = &block.label.previous;
+            previous.blocks.is_multiple_of(SEGMENT_BLOCKS)
+                || previous.blocks <= self.store.floor()
+                || self.store.has(previous) && self.store.check(previous.blocks - 1).is_some()
+        })
+    }
+
+    /// It goes back to a snapshot, and on to the log or to the start of that file.
+    fn take_branch(&self, end: &SignedBlock) -> io::Result<()> {
+        let search = Search::new(self);
+        for head in self.store.branches().filter_map(|it| it.head()) {
+            if search.links(&head.body, end.head())? == Some(true) {
+                return Ok(());
+            }
+        }
+        if self.store.keeps(end.head()) || !self.may_trust(end) {
+            return Ok(());
+        }
+        let mut has_base = false;
+        self.store.add_branch(end, |branch| {
+            self.fill_down(branch, end, |block| {
+                let previous = &block.label.previous;
+                has_base |= block.outline().is_some_and(|it| it.is_self_contained());
+                has_base
+                    && (previous.blocks.is_multiple_of(SEGMENT_BLOCKS) || self.store.has(previous))
+            })
+        })?;
+        self.report("a branch", end);
+        Ok(())
+    }
+
+    /// Stores the blocks before `last`, which `into` has, until one `is_lowest` or none is to be had.
+    fn fill_down(
+        &self,
+        into: &LogStore,
+        last: &SignedBlock,
+        mut is_lowest: impl FnMut(&SignedBlock) -> bool,
+    ) -> io::Result<()> {
+        if !self.store.has_room() {
+            return Err(io::Error::other("this node has no room for what only the archive has"));
+        }
+        let (search, mut run, mut run_bytes) = (Search::wide(self), Vec::new(), 0);
+        let mut next = |block: &SignedBlock| (!is_lowest(block)).then_some(block.label.previous);
+        let mut wanted = next(last);
+        while let Some(head) = wanted {
+            let found =
+                self.store.block_of(&head).map_or_else(|| search.block(&head), |it| Ok(Some(it)));
+            if !matches!(found, Ok(Some(_))) || run_bytes >= RUN_BYTES {
+                into.fill(&std::mem::take(&mut run))?;
+                run_bytes = 0;
+            }
+            let Some(block) = found? else { break };
+            (wanted, run_bytes) = (next(&block), run_bytes + block.packed_bytes());
+            run.push(block);
+        }
+        into.fill(&run)
+    }
+
+    /// One that a recovery may have left behind, or that a thief of a former key may have signed, is taken only
+    /// for want of another.
+    fn keep_better(&self, best: &mut Option<SignedBlock>, block: SignedBlock) {
+        let rank = |block: &SignedBlock| (self.is_beyond_doubt(block), block.head().closed);
+        if best.as_ref().map(rank) < Some(rank(&block)) {
+            *best = Some(block);
+        }
     }
 
     fn is_beyond_doubt(&self, block: &SignedBlock) -> bool {
-        let (head, latest) = (&block.label.head, self.rosters.latest().version);
-        !self.rosters.is_rotated(head.signer, head.roster_version, latest)
+        let head = &block.label.head;
+        !self.has_former_key(block)
             && self.rosters.doubt_about(head.signer, head.body.closed).is_none()
     }
 
-    fn extends(&self, end: &Head, tail: &Head) -> io::Result<bool> {
-        if tail.blocks == 0 || end.blocks <= tail.blocks {
-            return Ok(tail.blocks == 0 || end == tail);
-        }
-        Log::new(end, &AnyCopy(self)).begins_with(tail).map_err(|_| self.lacks(tail.blocks))
+    /// Only its [`retrievers`] keep blocks of a log that nothing proves. A node believes its own disk, so no thief
+    /// must be able to put one there.
+    fn may_trust(&self, block: &SignedBlock) -> bool {
+        retrievers(self.store.owner(), self.rosters).contains(&self.me)
+            && (self.store.owner() != self.me || !self.has_former_key(block))
     }
 
-    /// Stores whole files, back to the one with the last snapshot. The archive then stands in for the rest.
-    fn fill_below(&self, end: &SignedBlock) -> io::Result<()> {
-        let is_base =
-            |block: &SignedBlock| block.outline().is_some_and(|it| it.is_self_contained());
-        let (mut wanted, mut has_base) = (end.label.previous, is_base(end));
-        let (mut run, mut run_bytes) = (Vec::new(), 0);
-        while wanted.blocks > self.store.floor() {
-            let number = wanted.blocks - 1;
-            if has_base && wanted.blocks.is_multiple_of(SEGMENT_BLOCKS) {
-                self.store.fill(&run)?;
-                return adopt(self, end.head(), number / SEGMENT_BLOCKS, Some(number)).map(drop);
-            }
-            let is_it = |block: &SignedBlock| *block.head() == wanted && self.is_signed(block);
-            let stored = self.store.block(number).filter(is_it);
-            let archived = || {
-                self.reader.find(self.store, number, |it, frames| it.block(frames).filter(is_it))
-            };
-            let is_new = stored.is_none();
-            let block = stored.or_else(archived);
-            if !is_new || block.is_none() || run_bytes >= RUN_BYTES {
-                self.store.fill(&std::mem::take(&mut run))?;
-                run_bytes = 0;
-            }
-            let block = block.ok_or_else(|| self.lacks(number))?;
-            (wanted, has_base) = (block.label.previous, has_base || is_base(&block));
-            if is_new {
-                run_bytes += block.packed_bytes();
-                run.push(block);
-            }
-        }
-        self.store.fill(&run)
+    fn has_former_key(&self, block: &SignedBlock) -> bool {
+        let head = &block.label.head;
+        self.rosters.is_rotated(head.signer, head.roster_version, self.rosters.latest().version)
     }
 
-    fn lacks(&self, number: u64) -> io::Error {
+    fn report(&self, what: &str, end: &SignedBlock) {
         let log = self.rosters.latest().name(self.store.owner());
-        io::Error::other(format!("it gives no sound copy of block {number} of {log}"))
-    }
-}
-
-/// A log's pages on the disk, or else in the archive, even beyond the tail.
-struct AnyCopy<'a>(&'a Job<'a>);
-
-impl Pages for AnyCopy<'_> {
-    fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
-        let (Job { store, reader, .. }, id) = (self.0, reference.id);
-        store.uncached().page(reference).or_else(|_| {
-            let found = reader.find(store, id.block, |frame, frames| {
-                PageSet::from_iter(frame.page(id.index, frames)).page(reference).ok()
-            });
-            found.ok_or(Unread::Missing(*reference))
-        })
+        tracing::warn!(%log, "took {what} back from the archive, up to {}", end.head().closed);
     }
 }

@@ -6,12 +6,13 @@ use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
 use inquest_log::{Head, Log};
-use inquest_roster::Time;
+use inquest_roster::{Doubt, Time};
 use inquest_seal::expiry_ms;
 use inquest_store::{Archived, SEGMENT_BLOCKS};
 use rand::seq::IteratorRandom;
 
-use super::Job;
+use super::retrieval::Occasion;
+use super::{Job, retrievers};
 use crate::archive::file_in;
 use crate::copy::FileCopy;
 
@@ -30,6 +31,8 @@ pub(super) struct Upkeep {
     next_search: Option<Instant>,
     /// Files that the archive has and this keeper has no stub for. None until it has looked.
     unlisted: Option<Vec<u64>>,
+    /// The doubts for whose time the archive has been searched, in this run.
+    searched: BTreeSet<Doubt>,
     next_spot_check: Option<Instant>,
     /// One block that could not be had, of each such file.
     damaged: BTreeSet<u64>,
@@ -42,19 +45,27 @@ impl Upkeep {
         self.damaged.len()
     }
 
+    /// Has it look again for files that lack a stub.
+    pub fn forget_listing(&mut self) {
+        self.unlisted = None;
+    }
+
     /// Brings the stubs in line with the log. True if there is more of that to do.
     pub fn mend(&mut self, job: &Job, anchor: &Head) -> io::Result<bool> {
         self.forget_other_history(job)?;
         self.sought.extend(job.store.take_sought());
         if !self.sought.is_empty() && self.next_search.is_none_or(|due| due <= job.now) {
             while let Some(&end) = self.sought.last() {
-                if end > job.store.floor() && !self.adopt_gap(job, anchor, end)? {
+                if end <= job.store.floor() || job.take_gap(anchor, end, Occasion::Repair)? {
+                    self.forget_listing();
+                } else {
                     job.store.note_lacking_in_archive(end);
                     self.next_search = Some(job.now + SEARCH_EVERY);
                 }
                 self.sought.pop_last();
             }
         }
+        self.search_doubts(job, anchor)?;
         self.add_older_stubs(job, anchor)
     }
 
@@ -92,43 +103,36 @@ impl Upkeep {
         Ok(())
     }
 
-    /// Whether the archive has the block before `end`. Then the floor rises above it.
-    fn adopt_gap(&mut self, job: &Job, anchor: &Head, end: u64) -> io::Result<bool> {
-        let (wanted, hot_ms) = (end - 1, job.rosters.least_hot_ms().unwrap_or(u64::MAX));
-        // The way to the snapshot may lead into the gap itself, so this goes by the first block after the file.
-        let next = job.store.label(end.next_multiple_of(SEGMENT_BLOCKS));
-        let is_old = next.is_some_and(|it| anchor.closed.ms_since(it.previous.closed) >= hot_ms)
-            && job.due_until(anchor, 0) >= end.next_multiple_of(SEGMENT_BLOCKS);
-        let is_adopted = is_old && adopt(job, anchor, wanted / SEGMENT_BLOCKS, Some(wanted))?;
-        self.unlisted.take_if(|_| is_adopted);
-        Ok(is_adopted)
+    /// A recovery may have gone on without files that the archive had, as it does while the store is down.
+    fn search_doubts(&mut self, job: &Job, anchor: &Head) -> io::Result<()> {
+        let cutoff = anchor.closed.minus_ms(expiry_ms(&job.rosters.latest().timing));
+        // Until the log has gone on, nothing is abandoned.
+        let is_due = |it: &&Doubt| {
+            it.node == job.store.owner() && cutoff < it.until && it.until < anchor.closed
+        };
+        for doubt in job.rosters.doubts().iter().filter(is_due) {
+            if !self.searched.contains(doubt)
+                && retrievers(doubt.node, job.rosters).contains(&job.me)
+            {
+                job.take_abandoned(doubt)?;
+                self.searched.insert(*doubt);
+            }
+        }
+        Ok(())
     }
 
     /// Questions are answered without these, but with more requests. The newest lead to the others.
     fn add_older_stubs(&mut self, job: &Job, anchor: &Head) -> io::Result<bool> {
-        if self.unlisted.as_ref().is_some_and(Vec::is_empty) {
-            return Ok(false);
-        }
-        let (stubs, files) = (job.store.stubs(), job.store.files());
-        let kept = job.store.expired_before() / SEGMENT_BLOCKS
-            ..job.store.archived_until() / SEGMENT_BLOCKS;
-        let is_unlisted =
-            |it: &u64| kept.contains(it) && !stubs.contains_key(it) && !files.contains(it);
         let unlisted = match &mut self.unlisted {
             Some(unlisted) => unlisted,
-            None if !kept.clone().any(|it| is_unlisted(&it)) => self.unlisted.insert(Vec::new()),
-            None => {
-                let names = job.archive.list_part(&job.folder.parts()[0])?;
-                let files = BTreeSet::from_iter(names.iter().filter_map(|name| file_in(name)));
-                self.unlisted.insert(files.into_iter().filter(is_unlisted).collect())
-            }
+            None => self.unlisted.insert(unlisted(job)?),
         };
         for _ in 0..STUBS_PER_STEP {
-            let Some(&file) = unlisted.last() else { break };
-            if is_unlisted(&file) {
-                adopt(job, anchor, file, None)?;
+            let Some(file) = unlisted.pop() else { break };
+            // One that fails is tried again after the others.
+            if lacks_stub(job, file) {
+                job.adopt(anchor, file, None).inspect_err(|_| unlisted.insert(0, file))?;
             }
-            unlisted.pop();
         }
         Ok(!unlisted.is_empty())
     }
@@ -202,25 +206,30 @@ impl Upkeep {
     }
 }
 
-/// Keeps a stub for the first copy of the file that passes a spot check. Whether there was one.
-pub(super) fn adopt(job: &Job, anchor: &Head, file: u64, wanted: Option<u64>) -> io::Result<bool> {
-    let mut outcome = Ok(false);
-    for copy in FileCopy::listed(job.archive, &job.folder, file)? {
-        match job.spot_check(&copy, anchor, wanted) {
-            Ok(Some(passed)) => {
-                return job.store.keep_stub(&passed.receipt, &passed.catalog).map(|()| true);
-            }
-            Ok(None) => {}
-            Err(error) if error.kind() == ErrorKind::TimedOut => return Err(error),
-            Err(error) => outcome = Err(error),
-        }
-    }
-    outcome
+/// The files that the archive has, and for which the keeper [lacks a stub](lacks_stub).
+fn unlisted(job: &Job) -> io::Result<Vec<u64>> {
+    let kept =
+        job.store.expired_before() / SEGMENT_BLOCKS..job.store.archived_until() / SEGMENT_BLOCKS;
+    let lacks = |file: &u64| lacks_stub(job, *file);
+    let Some((first, last)) = kept.clone().find(lacks).zip(kept.rev().find(lacks)) else {
+        return Ok(Vec::new());
+    };
+    let listed = FileCopy::listed_in(job.archive, &job.folder, first..=last)?;
+    Ok(listed.into_keys().filter(lacks).collect())
+}
+
+/// One that is bare or cannot be read does not count.
+fn lacks_stub(job: &Job, file: u64) -> bool {
+    let blocks = file * SEGMENT_BLOCKS..(file + 1) * SEGMENT_BLOCKS;
+    job.store.expired_before() < blocks.end
+        && blocks.end <= job.store.archived_until()
+        && !job.store.files().contains(&file)
+        && job.store.read_stub(file, |_| Some(())).is_none()
 }
 
 fn delete_before(job: &Job, first_kept: u64) -> io::Result<()> {
     for part in job.folder.parts() {
-        let names = job.archive.list_part(&part)?;
+        let names = job.archive.list_all(&part, 2)?;
         let mut old = names.iter().filter(|name| file_in(name).is_some_and(|it| it < first_kept));
         old.try_for_each(|name| job.archive.delete(&format!("{part}/{name}")))?;
     }

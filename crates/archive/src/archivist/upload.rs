@@ -8,6 +8,7 @@ use inquest_store::{CatalogWriter, MAX_CATALOG_BYTES, Receipt, Slots};
 
 use super::check::Passed;
 use super::{Job, paced};
+use crate::Found;
 use crate::copy::{FileCopy, PIECE_BYTES};
 
 pub(super) struct Upload {
@@ -68,8 +69,9 @@ pub(super) fn vouch(job: &Job, file: u64, passed: &Passed) -> io::Result<()> {
     let name = FileCopy::fresh(&job.folder, file, job.me, job.rosters).catalog();
     let stub = passed.receipt.before(&passed.catalog);
     job.archive.create(&name, stub.clone())?;
-    match job.archive.read(&name, &None, 0..MAX_CATALOG_BYTES)?.0 == stub {
-        true => Ok(()),
-        false => Err(io::Error::other("a catalog did not read back")),
+    match job.archive.read(&name, &None, 0..MAX_CATALOG_BYTES)? {
+        Found::There((read, _)) if read == stub => Ok(()),
+        Found::Withheld(why) => Err(io::Error::other(why)),
+        _ => Err(io::Error::other("a catalog did not read back")),
     }
 }

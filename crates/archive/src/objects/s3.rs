@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use http_body_util::{BodyExt, Limited};
-use hyper::StatusCode;
 use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{Client, connect};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -18,18 +17,105 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
     HttpResponse, HttpResponseBody, HttpService,
 };
-use object_store::{ClientOptions, RetryConfig};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::prefix::PrefixStore;
+use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use rustls::{ClientConfig, RootCertStore};
+
+use super::{Found, is_plain, plain};
 
 const MAX_RESPONSE_BYTES: usize = 16 << 20;
 /// Sooner than S3 closes an idle connection.
 const MAX_IDLE: Duration = Duration::from_secs(15);
 const RETRIES: usize = 2;
+/// Amazon gives so many names in one request.
+pub(super) const PAGE_NAMES: usize = 1_000;
+pub(super) const MAX_SHORT_PAGES: usize = 16;
 
-pub(super) fn open(
-    bucket: &str,
-    variable: &dyn Fn(&str) -> Option<String>,
-) -> io::Result<AmazonS3> {
+pub(super) struct Bucket {
+    client: AmazonS3,
+    prefix: String,
+}
+
+impl Bucket {
+    pub fn open(
+        name: &str,
+        prefix: &str,
+        variable: &dyn Fn(&str) -> Option<String>,
+    ) -> io::Result<Self> {
+        Ok(Self { client: open(name, variable)?, prefix: prefix.into() })
+    }
+
+    pub fn store(&self) -> Box<dyn ObjectStore> {
+        Box::new(PrefixStore::new(self.client.clone(), self.prefix.as_str()))
+    }
+
+    /// One page of a listing, and the token for the next.
+    pub async fn page(
+        &self,
+        folder: &str,
+        wants_folders: bool,
+        page_token: Option<String>,
+    ) -> io::Result<(Vec<String>, Option<String>)> {
+        let within = format!("{}/{folder}/", self.prefix);
+        let (within, delimiter) =
+            (within.trim_start_matches('/'), wants_folders.then(|| "/".into()));
+        let options = PaginatedListOptions { delimiter, page_token, ..Default::default() };
+        let page = self.client.list_paginated(Some(within), options).await.map_err(plain)?;
+        let paths = match wants_folders {
+            true => page.result.common_prefixes,
+            false => page.result.objects.into_iter().map(|it| it.location).collect(),
+        };
+        let names = paths.iter().filter_map(|it| Some(it.as_ref().strip_prefix(within)?.into()));
+        Ok((names.collect(), page.page_token.filter(|it| !it.is_empty())))
+    }
+}
+
+/// What the refusal of a read says of its object. Only S3's own code counts, since a 404 may be a proxy's or
+/// be about the bucket, and a 400 or 403 may be about the key.
+pub(super) fn meaning<T>(refusal: io::Error, has_version: bool) -> io::Result<Found<T>> {
+    let text = refusal.to_string();
+    match element(&text, "Code").unwrap_or_default() {
+        "NoSuchKey" | "NoSuchVersion" | "InvalidRange" => Ok(Found::Absent),
+        // A version that is none, and one that marks a deletion.
+        "InvalidArgument" | "MethodNotAllowed" if has_version => Ok(Found::Absent),
+        // Under a key or in a class that its uploader chose. Without the right to list, also one that is missing.
+        "AccessDenied" | "InvalidRequest" | "InvalidObjectState" => Ok(Found::Withheld(text)),
+        code if code.starts_with("KMS.") => Ok(Found::Withheld(text)),
+        _ => Err(refusal),
+    }
+}
+
+/// The content of the first one.
+fn element<'a>(xml: &'a str, name: &str) -> Option<&'a str> {
+    Some(xml.split_once(&format!("<{name}>"))?.1.split_once(&format!("</{name}>"))?.0)
+}
+
+/// Leaves out the names that are not plain: a liar can make any, and `object_store` fails a whole listing for
+/// one of them. None unless it is a listing that says how it goes on, or else that would take it for an empty one.
+fn sifted(listing: &str) -> Option<String> {
+    let goes_on = element(listing, "NextContinuationToken").is_some_and(|it| !it.is_empty());
+    if !listing.trim_end().ends_with("</ListBucketResult>")
+        || element(listing, "IsTruncated")? == "true" && !goes_on
+    {
+        return None;
+    }
+    let sift = |xml: &str, entry: &str, field: &str| {
+        let (start, end) = (format!("<{entry}>"), format!("</{entry}>"));
+        let is_kept = |entry: &str| {
+            let name = element(entry, field).unwrap_or_default();
+            name.strip_suffix('/').unwrap_or(name).split('/').all(is_plain)
+        };
+        let parts = xml.split_inclusive(&end).map(|part| match part.split_once(&start) {
+            Some((before, entry)) if !is_kept(entry) => before,
+            _ => part,
+        });
+        String::from_iter(parts)
+    };
+    Some(sift(&sift(listing, "Contents", "Key"), "CommonPrefixes", "Prefix"))
+}
+
+fn open(bucket: &str, variable: &dyn Fn(&str) -> Option<String>) -> io::Result<AmazonS3> {
     let first =
         |names: &[&str]| names.iter().find_map(|it| variable(it).filter(|it| !it.is_empty()));
     let required = |name| {
@@ -98,25 +184,27 @@ impl HttpConnector for Hyper {
 #[async_trait]
 impl HttpService for Hyper {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let has_version = request.uri().query().is_some_and(|it| it.contains("versionId="));
-        let mut response = self.0.request(request).await.map_err(|error| {
+        let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type=2"));
+        let response = self.0.request(request).await.map_err(|error| {
             let kind =
                 if error.is_connect() { HttpErrorKind::Connect } else { HttpErrorKind::Request };
             let first: &dyn std::error::Error = &error;
             let cause = std::iter::successors(Some(first), |it| it.source()).last();
             HttpError::new(kind, io::Error::other(cause.unwrap_or(first).to_string()))
         })?;
-        // A liar can cut its object short, or name a version that is none. The store has not failed then.
-        let status = response.status();
-        if status == StatusCode::RANGE_NOT_SATISFIABLE
-            || has_version && status == StatusCode::BAD_REQUEST
-        {
-            *response.status_mut() = StatusCode::NOT_FOUND;
+        let (head, body) = response.into_parts();
+        let body = HttpResponseBody::new(Limited::new(body, MAX_RESPONSE_BYTES).map_err(broken));
+        if !is_listing || !head.status.is_success() {
+            return Ok(HttpResponse::from_parts(head, body));
         }
-        let broken = |error| HttpError::new_boxed(HttpErrorKind::Interrupted, error);
-        let bounded = |body| Limited::new(body, MAX_RESPONSE_BYTES).map_err(broken);
-        Ok(response.map(|body| HttpResponseBody::new(bounded(body))))
+        let listing = sifted(&String::from_utf8_lossy(&body.bytes().await?));
+        let listing = listing.ok_or_else(|| broken("the reply is no whole listing".into()))?;
+        Ok(HttpResponse::from_parts(head, listing.into()))
     }
+}
+
+fn broken(error: Box<dyn std::error::Error + Send + Sync>) -> HttpError {
+    HttpError::new_boxed(HttpErrorKind::Interrupted, error)
 }
 
 #[cfg(test)]

@@ -106,7 +106,8 @@ impl Keeper {
     }
 
     pub fn retrieve(&self) -> std::io::Result<()> {
-        Archivist::new(self.me, reader(&self.objects)).retrieve(&self.log, &ROSTERS)
+        Archivist::new(self.me, reader(&self.objects))
+            .retrieve(std::slice::from_ref(&self.log), &ROSTERS)
     }
 
     pub fn has_moved_all(&self) -> bool {

@@ -362,3 +362,36 @@ fn the_archive_expires_by_the_retention_in_force_unless_the_store_forbids_it() {
         owner[0].assert_reads(FILE..LENGTH);
     }
 }
+
+#[test]
+fn a_full_disk_leaves_its_files_to_the_archive_and_fetches_their_stubs_later() {
+    let (objects, mut clock) = (archived().0, Clock::new());
+    let mut witness = keepers(1..2, &objects);
+    witness[0].disk.set_full(true);
+    clock.move_all(&mut witness);
+    let mut witness = [witness.remove(0).lose_power()];
+    witness[0].assert_reads((0..LENGTH).step_by(61));
+    witness[0].disk.set_full(false);
+    let has_stubs = |it: &Keeper| (0..2).all(|file| it.log.read_stub(file, |_| Some(())).is_some());
+    assert!(clock.run(&mut witness, 100, has_stubs));
+}
+
+#[test]
+fn an_upload_that_times_out_keeps_no_question_from_the_archive() {
+    let (objects, mut clock) = (Arc::<Store>::default(), Clock::new());
+    let mut owner = keepers(0..1, &objects);
+    assert!(clock.run(&mut owner, 100, |it| it.log.files() == [1, 2]));
+    objects.state().stalls_uploads = true;
+    assert!(clock.run(&mut owner, 100, |it| it.archivist.outlook().trouble.is_some()));
+    assert!(owner[0].log.reaching(Some(Arc::new(owner[0].reader.clone()))).block(77).is_some());
+}
+
+#[test]
+fn the_trouble_with_a_log_ends_with_its_copy() {
+    let (objects, mut clock) = (Arc::<Store>::default(), Clock::new());
+    let mut spare = keepers(1..2, &objects);
+    objects.fail_from_now(Some(Fault::Refused));
+    assert!(clock.run(&mut spare, 100, |it| it.archivist.outlook().trouble.is_some()));
+    spare[0].log.expire(u64::MAX).unwrap();
+    assert!(clock.run(&mut spare, 100, |it| it.archivist.outlook() == Default::default()));
+}

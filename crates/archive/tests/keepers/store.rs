@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 
 use bytes::Bytes;
-use inquest_archive::{Objects, Version};
+use inquest_archive::{Found, Listing, Objects, Version};
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -46,6 +46,9 @@ pub struct State {
     /// The requests that fail, and how.
     pub faults: Option<(Range<u64>, Fault)>,
     pub forbids_deleting: bool,
+    pub stalls_uploads: bool,
+    /// The objects that have any of these in their names are refused.
+    pub withheld: Vec<String>,
 }
 
 impl Store {
@@ -62,6 +65,19 @@ impl Store {
 
     pub fn fail_from_now(&self, fault: Option<Fault>) {
         self.state().faults = fault.map(|fault| (0..u64::MAX, fault));
+    }
+
+    fn listing(
+        &self,
+        folder: &str,
+        most: usize,
+        part: fn(&str) -> Option<&str>,
+    ) -> io::Result<Listing> {
+        let all = self.names(&format!("{folder}/"));
+        let mut parts = all.iter().filter_map(|it| part(&it[folder.len() + 1..])).dedup();
+        let names = parts.by_ref().take(most).map(String::from).collect();
+        let listing = Listing { names, is_cut: parts.next().is_some() };
+        self.request(|_, fault| Ok(if fault.is_some() { Listing::default() } else { listing }))
     }
 
     fn request<T>(
@@ -97,6 +113,9 @@ pub fn spoiled(bytes: Bytes, fault: Option<Fault>) -> Bytes {
 impl Objects for Store {
     fn create(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         self.request(|state, fault| {
+            if state.stalls_uploads {
+                return Err(ErrorKind::TimedOut.into());
+            }
             if fault != Some(Fault::Dropped) {
                 state.objects.entry(name.into()).or_insert(vec![Some(spoiled(bytes, fault))]);
             }
@@ -113,33 +132,29 @@ impl Objects for Store {
         name: &str,
         version: &Version,
         range: Range<u64>,
-    ) -> io::Result<(Bytes, Version)> {
+    ) -> io::Result<Found<(Bytes, Version)>> {
         self.request(|state, fault| {
-            let all = state.objects.get(name).ok_or(ErrorKind::NotFound)?;
+            if state.withheld.iter().any(|it| name.contains(it)) {
+                return Ok(Found::Withheld("InvalidObjectState".into()));
+            }
+            let Some(all) = state.objects.get(name) else { return Ok(Found::Absent) };
             let version = version.as_ref().map_or(all.len() - 1, |it| it.parse().unwrap());
-            let bytes = all.get(version).cloned().flatten().ok_or(ErrorKind::NotFound)?;
+            let bytes = all.get(version).cloned().flatten().unwrap_or_default();
             if range.start as usize >= bytes.len() {
-                return Err(io::Error::other("the range is beyond the object"));
+                return Ok(Found::Absent);
             }
             let bytes = bytes.slice(range.start as usize..bytes.len().min(range.end as usize));
-            Ok((
-                if fault.is_some() { spoiled(bytes, fault) } else { bytes },
-                Some(version.to_string()),
-            ))
+            let bytes = if fault.is_some() { spoiled(bytes, fault) } else { bytes };
+            Ok(Found::There((bytes, Some(version.to_string()))))
         })
     }
 
-    fn list(&self, folder: &str, most: usize) -> io::Result<Vec<String>> {
-        let names = self.names(&format!("{folder}/")).into_iter().take(most).collect();
-        self.request(|_, fault| Ok(if fault.is_some() { Vec::new() } else { names }))
+    fn list(&self, folder: &str, most: usize) -> io::Result<Listing> {
+        self.listing(folder, most, |name| Some(name))
     }
 
-    fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
-        let parent = |name: &String| {
-            let (first, _) = name[folder.len() + 1..].split_once('/')?;
-            Some(format!("{folder}/{first}"))
-        };
-        Ok(self.list(folder, usize::MAX)?.iter().filter_map(parent).dedup().collect())
+    fn folders(&self, folder: &str, most: usize) -> io::Result<Listing> {
+        self.listing(folder, most, |name| Some(name.split_once('/')?.0))
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {

@@ -116,9 +116,8 @@ impl Grant<'_> {
     fn policies(&self, mut logs: &[String]) -> Vec<Value> {
         let mut policies = Vec::new();
         while !logs.is_empty() {
-            let fits = |&count: &usize| {
-                self.policy(&logs[..count]).to_string().len() <= MAX_POLICY_CHARS
-            };
+            let fits =
+                |&count: &usize| self.policy(&logs[..count]).to_string().len() <= MAX_POLICY_CHARS;
             let count = (2..=logs.len()).take_while(fits).last().unwrap_or(1);
             policies.push(self.policy(&logs[..count]));
             logs = &logs[count..];

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use inquest_archive::retrievers;
 use inquest_net::{CallError, Dir, Request, Response};
 use inquest_query::screen::printable;
-use inquest_roster::{COPIES, NodeId};
+use inquest_roster::NodeId;
 
 use super::survey::Survey;
 use super::{names, spread};
@@ -16,12 +17,14 @@ use crate::exit;
 const PATIENCE: Duration = Duration::from_secs(600);
 /// After this long, the operator is told who is waited for.
 const USUAL: Duration = Duration::from_secs(10);
+/// How long the last witness of a log gets once the others are done. It takes the log's end first.
+const GRACE: Duration = Duration::from_secs(20);
 const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args, Clone, Copy, Default)]
 pub struct Retrieval {
-    /// Go on although the archive fails, and give up what only it may have
-    // Lets a fleet recover while the store is down. Off because the era cannot take those blocks in later.
+    /// Go on although the archive fails, and do without what only it may have until it works
+    // Lets a fleet recover while the store is down. Off because nodes lack those writes until it is back.
     // Turn it on if the store is gone, or only a liar says that it fails.
     #[arg(long)]
     without_archive: bool,
@@ -47,7 +50,7 @@ impl Retrieval {
             roster.members().map(|it| it.0).filter(|&owner| only.is_none_or(|it| it == owner));
         // If none runs, they all count as failed. They may be just starting, and would then show empty disks.
         let asked = |owner| {
-            let witnesses = survey.rosters.duties().witness_line(owner).take(COPIES);
+            let witnesses = retrievers(owner, &survey.rosters).into_iter();
             let (running, silent): (Vec<_>, _) =
                 witnesses.partition(|it| survey.running.contains_key(it));
             if running.is_empty() { silent } else { running }
@@ -62,7 +65,7 @@ impl Retrieval {
         );
         if !self.without_archive {
             bail!(
-                "{text}\nRun this again once it works. To give up what only it has, add --without-archive"
+                "{text}\nRun this again once it works. To go on without what only it has, add --without-archive"
             );
         }
         exit::complain(&text);
@@ -75,11 +78,17 @@ async fn failures(survey: &Survey, logs: Vec<Vec<NodeId>>) -> BTreeMap<NodeId, S
     let silent = logs.iter().flatten().filter(|it| !survey.running.contains_key(it));
     let replies = silent.map(|&node| (node, Err("it does not run".into()))).collect();
     let (request, mut tally) = (Request::Retrieve(rand::random()), Tally { logs, replies });
-    let (began, mut has_told) = (Instant::now(), false);
-    while let awaited = tally.awaited()
+    let (began, mut has_told, mut settled) = (Instant::now(), false, None);
+    while let awaited = tally.unheard()
         && !awaited.is_empty()
         && began.elapsed() < PATIENCE
     {
+        if tally.awaited().is_empty()
+            && (!tally.failures().is_empty()
+                || settled.get_or_insert_with(Instant::now).elapsed() > GRACE)
+        {
+            break;
+        }
         if began.elapsed() > USUAL && !std::mem::replace(&mut has_told, true) {
             let nodes = names(survey.rosters.latest(), &Vec::from_iter(awaited.iter().copied()));
             exit::complain(&format!("waiting up to ten minutes for {nodes} to read the archive"));
@@ -98,14 +107,19 @@ async fn failures(survey: &Survey, logs: Vec<Vec<NodeId>>) -> BTreeMap<NodeId, S
     tally.failures()
 }
 
-/// A log is settled once two of its witnesses are done, or its only one is. So one liar can neither hold the
-/// command up, nor have it go on too soon.
+/// A log is settled once two of its witnesses are done, or its only one is. So one liar can neither stop the
+/// command, nor have it go on too soon. Against two liars, the third gets time to take the log's end. If it fails
+/// to, it takes those blocks as a branch after the recovery.
 struct Tally {
     logs: Vec<Vec<NodeId>>,
     replies: BTreeMap<NodeId, Result<(), String>>,
 }
 
 impl Tally {
+    fn unheard(&self) -> BTreeSet<NodeId> {
+        self.logs.iter().flatten().copied().filter(|it| !self.replies.contains_key(it)).collect()
+    }
+
     /// The witnesses of each log that is not settled, and may yet be.
     fn awaited(&self) -> BTreeSet<NodeId> {
         let may_succeed = |node: &NodeId| self.replies.get(node).is_none_or(Result::is_ok);

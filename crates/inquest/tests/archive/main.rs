@@ -141,6 +141,16 @@ impl Fleet {
         await_status(&self.cluster, words);
     }
 
+    /// Signs a version of the roster with another timing, and pushes nothing.
+    fn retime(&self, change: impl FnOnce(&mut Timing)) {
+        let dir = Dir::new(self.cluster.dir());
+        let (rosters, root) = (dir.rosters().unwrap(), read_key(&dir.root_key_path()).unwrap());
+        let mut next = rosters.latest().clone();
+        next.version += 1;
+        change(&mut next.timing);
+        dir.keep_rosters(&rosters.extended(&root, next).unwrap()).unwrap();
+    }
+
     /// No page stays in any cache.
     fn restart(&self) {
         self.cluster.run(&["lab", "down"]).ok();
@@ -229,11 +239,7 @@ fn a_running_fleet_moves_its_history_to_a_folder_and_answers_as_before() {
     assert_eq!(fleet.digests(), before);
 
     // The command takes only whole days. Nodes look for what has expired when they start.
-    let dir = Dir::new(cluster.dir());
-    let (rosters, root) = (dir.rosters().unwrap(), read_key(&dir.root_key_path()).unwrap());
-    let mut next = rosters.latest().clone();
-    (next.version, next.timing.retention_ms) = (next.version + 1, 10_000);
-    dir.keep_rosters(&rosters.extended(&root, next).unwrap()).unwrap();
+    fleet.retime(|timing| timing.retention_ms = 10_000);
     cluster.run(&["roster", "push"]).ok();
     fleet.restart();
     eventually(|| {

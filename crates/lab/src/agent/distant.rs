@@ -7,7 +7,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inquest_archive::{Objects, Version};
+use inquest_archive::{Found, Listing, Objects, Version};
 use inquest_node::{OpenArchive, open_archive};
 
 /// About what one connection to S3 carries.
@@ -47,18 +47,18 @@ impl Objects for Distant {
         name: &str,
         version: &Version,
         range: Range<u64>,
-    ) -> io::Result<(Bytes, Version)> {
+    ) -> io::Result<Found<(Bytes, Version)>> {
         let found = self.objects.read(name, version, range);
-        self.wait(found.as_ref().map_or(0, |it| it.0.len()));
+        self.wait(if let Ok(Found::There((bytes, _))) = &found { bytes.len() } else { 0 });
         found
     }
 
-    fn list(&self, folder: &str, most: usize) -> io::Result<Vec<String>> {
+    fn list(&self, folder: &str, most: usize) -> io::Result<Listing> {
         self.wait(0).list(folder, most)
     }
 
-    fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
-        self.wait(0).folders(folder)
+    fn folders(&self, folder: &str, most: usize) -> io::Result<Listing> {
+        self.wait(0).folders(folder, most)
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {

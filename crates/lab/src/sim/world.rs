@@ -131,6 +131,9 @@ impl World {
         if host.process.is_some() || host.start(truth, seed).is_err() {
             return;
         }
+        if host.cluster.rosters().archive().is_some() {
+            self.tell(me, Input::Archived(None));
+        }
         self.attach(me);
     }
 

@@ -135,7 +135,12 @@ impl Frame {
             return Ok(None);
         }
         let (opened, block) = view.log.bounds_by_time(cutoff)?;
-        Ok((cutoff.ms_since(opened) <= SHORT_BLOCK_MS).then_some(block.start))
+        // A log's first block counts as opened in 1970. If it closes later still, it has nothing from before the cutoff.
+        let is_before_log = opened == Time(0) && {
+            let later = cutoff.plus_ms(SHORT_BLOCK_MS);
+            later <= view.head.body.closed && view.log.bounds_by_time(later)?.0 == opened
+        };
+        Ok((is_before_log || cutoff.ms_since(opened) <= SHORT_BLOCK_MS).then_some(block.start))
     }
 
     /// Runs the tasks that are `due` and then, level by level, the new ones that they lead to in the same

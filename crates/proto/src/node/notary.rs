@@ -53,6 +53,8 @@ pub(super) struct NotaryMachine {
     notes: FleetShelf,
     /// As in the last [`Input::LastVolume`].
     last_volume: Option<VolumeRef>,
+    /// As in the last [`Input::Archived`], for a notary that starts anew.
+    archived: Option<Option<Arc<Excerpt>>>,
 }
 
 struct Running {
@@ -111,12 +113,16 @@ impl NotaryMachine {
             complain_at: None,
             notes,
             last_volume: None,
+            archived: None,
         }
     }
 
     fn try_handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) -> io::Result<()> {
         if let Input::Cluster(cluster) = &input {
             self.credentials.cluster = remembering(cluster);
+        }
+        if let Input::Archived(found) = &input {
+            self.archived = Some(found.clone());
         }
         let running = match &mut self.running {
             Some(running) => running,
@@ -143,6 +149,10 @@ impl NotaryMachine {
             }
             Input::Cluster(cluster) => running.notary.set_rosters(cluster.rosters().clone()),
             Input::Announced(incarnation) => running.notary.note_incarnation(incarnation),
+            Input::Archived(found) => {
+                running.notary.note_archived(found);
+                running.notary.tick(now, &mut said);
+            }
             Input::Timer => {
                 running.notary.tick(now, &mut said);
                 while running.advance_write(now, self.aside, self.boot, &mut said)? {}
@@ -216,6 +226,7 @@ impl NotaryMachine {
         if let Some(clock) = self.anchor.or(anchor).and_then(|it| it.read(self.boot, now.steady)) {
             notary.continue_clock(clock);
         }
+        self.archived.clone().into_iter().for_each(|found| notary.note_archived(found));
         let files =
             Files { folder: self.folder.clone(), journal, notes: self.notes.clone(), anchor };
         Ok(Running { notary, files: Some(files), writing: None })

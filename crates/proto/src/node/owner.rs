@@ -253,6 +253,7 @@ impl Owner {
             }
             Input::WantSeal => self.reporter.fetch_seal(now.steady, &mut self.reporter_outputs),
             Input::Seal(_) | Input::Announced(_) | Input::SavedRow(_) | Input::Grown(_) => {}
+            Input::Archived(_) => {}
             Input::LastVolume(_) | Input::Message { message: Message::Volume(_), .. } => {}
         }
         Ok(())

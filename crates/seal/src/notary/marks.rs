@@ -8,7 +8,7 @@
 //! | More notaries than a quorum leaves out, plus the liars, say that they are no further. | A correct one of them would have signed any later seal, and has shown its lock. |
 //! | A seal has this process's own incarnation. | The seal is later than all that an earlier process signed. |
 //! | An operator hands it the table of an era. | The era doubts whatever may be lost. |
-//! | It is one of the first notaries, its disk was empty, all have answered, and nobody has shown a seal. | The cluster is being founded. |
+//! | It is one of the first notaries, its disk was empty, all have answered, and neither they nor the [archive](super::archived) have shown a seal. | The cluster is being founded. |
 //!
 //! No timeout ends the wait. The mark is saved with the votes, and stays until the node records.
 
@@ -86,6 +86,7 @@ impl Notary {
         self.memory.mark == Some(Mark::Empty)
             && self.latest_known().height == 0
             && self.seen().is_none()
+            && !self.awaits_archive()
     }
 
     fn is_recording(&self) -> bool {

@@ -147,9 +147,17 @@ impl LogStore {
     /// Durably notes that the archive has the file of the receipt's last block. No block before its end is
     /// fetched or repaired from then on.
     pub fn keep_stub(&self, receipt: &Receipt, catalog: &[u8]) -> io::Result<()> {
-        let (file, closed) =
-            (receipt.last.blocks.saturating_sub(1) / SEGMENT_BLOCKS, receipt.last.closed);
-        self.0.folder.save(&stub_name(file, closed), &receipt.before(catalog))?;
+        self.add_stub(&receipt.last, |name| self.0.folder.save(name, &receipt.before(catalog)))
+    }
+
+    /// The same on a full disk. The stub is empty, so readers look for its catalog in the archive.
+    pub fn keep_bare_stub(&self, last: &Head) -> io::Result<()> {
+        self.add_stub(last, |name| self.0.folder.file(name).map(drop))
+    }
+
+    fn add_stub(&self, last: &Head, save: impl FnOnce(&str) -> io::Result<()>) -> io::Result<()> {
+        let (file, closed) = (last.blocks.saturating_sub(1) / SEGMENT_BLOCKS, last.closed);
+        save(&stub_name(file, closed))?;
         let _writing = self.0.writing.lock();
         let former = {
             let archiving = &mut self.0.state.lock().archiving;

@@ -10,10 +10,12 @@ use inquest_log::Head;
 use inquest_roster::NodeId;
 
 use super::{LogStore, short_hash};
-use crate::Folder;
 use crate::shelf::Caches;
+use crate::{Folder, SignedBlock};
 
 const SUFFIX: &str = ".branch";
+/// In the folder of one that is not yet to be shown or served.
+const UNFINISHED_FILE: &str = "unfinished";
 
 /// By the number in the name of each folder.
 pub(super) type Branches = BTreeMap<u64, LogStore>;
@@ -25,7 +27,14 @@ pub(super) fn load(
     caches: &Arc<Caches>,
 ) -> io::Result<Branches> {
     let ids = names.iter().filter_map(|name| name.strip_suffix(SUFFIX)?.parse().ok());
-    ids.map(|id| Ok((id, open(owner, id, folder, caches)?))).collect()
+    let mut branches = Branches::new();
+    for id in ids {
+        let branch = open(owner, id, folder, caches)?;
+        if branch.0.folder.existing(UNFINISHED_FILE)?.is_none() {
+            branches.insert(id, branch);
+        }
+    }
+    Ok(branches)
 }
 
 impl LogStore {
@@ -37,8 +46,31 @@ impl LogStore {
         }
         let id = short_hash(&head.root);
         let branch = open(self.owner(), id, &self.0.folder, &self.0.caches)?;
+        if branch.0.folder.existing(UNFINISHED_FILE)?.is_some() {
+            branch.0.folder.remove(UNFINISHED_FILE)?;
+        }
         self.0.state.lock().branches.insert(id, branch.clone());
         Ok(branch)
+    }
+
+    /// Makes the branch that ends in `last`, and has `fill` store the blocks before that. The log has the branch
+    /// only afterwards, since its owner takes a block that a branch lacks for lost.
+    pub fn add_branch(
+        &self,
+        last: &SignedBlock,
+        fill: impl FnOnce(&Self) -> io::Result<()>,
+    ) -> io::Result<()> {
+        if self.branch(last.head()).is_some() {
+            return Ok(());
+        }
+        let id = short_hash(&last.head().root);
+        let branch = open(self.owner(), id, &self.0.folder, &self.0.caches)?;
+        branch.0.folder.file(UNFINISHED_FILE)?;
+        if !branch.has(last.head()) {
+            branch.append(last)?;
+        }
+        fill(&branch)?;
+        self.open_branch(last.head()).map(drop)
     }
 
     pub fn branch(&self, head: &Head) -> Option<Self> {
