@@ -55,7 +55,7 @@ pub enum Entry {
 }
 
 /// Who gave an input or made a choice, and why. It plays no part in the rules.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
     pub who: String,
     pub why: String,

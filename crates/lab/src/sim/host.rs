@@ -26,6 +26,7 @@ pub(super) struct Host {
     pub snapshot_floor: Option<u64>,
     pub reserve_bytes: usize,
     pub late_writes: usize,
+    pub block_bytes: usize,
     pub disk: MemoryDisk,
     pub backup: Option<MemoryDisk>,
     /// The wall clock's error.
@@ -76,6 +77,7 @@ impl Host {
             snapshot_floor: None,
             reserve_bytes: Tuning::default().reserve_bytes,
             late_writes: 2,
+            block_bytes: Tuning::default().block_bytes,
             disk: MemoryDisk::new(disk_seed),
             backup: None,
             skew_ms: 0,
@@ -117,6 +119,7 @@ impl Host {
             snapshot_floor: self.snapshot_floor,
             reserve_bytes: self.reserve_bytes,
             late_writes: self.late_writes,
+            block_bytes: self.block_bytes,
             ..Tuning::default()
         };
         let began = shifted(self.booted, self.skew_ms + self.shared_skew_ms);

@@ -72,7 +72,7 @@ impl Life {
         let [(ticks, journal), (_, spare)] = both;
         let records = ticks.iter().map_while(|tick| decode_records(tick).ok()).flatten().collect();
         let rosters = identity.cluster.rosters().clone();
-        let salvage = Salvage::new(rosters.clone(), store.clone(), data, &identity.tuning)?;
+        let mut salvage = Salvage::new(rosters.clone(), store.clone(), data, &identity.tuning)?;
         let mut replicator = Replicator::new(rosters.clone(), store.clone(), resume, now.steady);
         replicator.reset_reserve(identity.tuning.reserve_bytes);
         let (signer, outbox) = (identity.signer.clone(), Outbox::new());
@@ -97,6 +97,9 @@ impl Life {
         let saved = data.load(RENEWALS_FILE)?.and_then(|bytes| decode(&bytes).ok());
         recorder.recall_renewals(now, saved.unwrap_or_default());
         let mut losses = Losses::load(data)?;
+        if let Some(span) = accepted.filter(|_| recorder.has_remnants()) {
+            salvage.await_remnants(resume.head, span.from)?;
+        }
         let accepted = accepted.map(|span| match is_total {
             true => lost_log(resume.head.blocks, span.until),
             false => lost_writes(span),
@@ -104,7 +107,10 @@ impl Life {
         let ends = holes.last().zip(holes.first());
         let span = ends.map(|(first, last)| LostSpan { from: first.from, until: last.until });
         logged_losses(&log).chain(accepted).chain(holes).try_for_each(|loss| losses.add(loss))?;
-        carry_past_oversize(&store, &rosters, &resume.head, &mut recorder);
+        if carry_past_oversize(&store, &rosters, &resume.head, &mut recorder) {
+            let from = resume.head.closed;
+            losses.add(lost_writes(LostSpan { from, until: now.clock.max(from) }))?;
+        }
         Ok(Self {
             recorder,
             keeper,
@@ -157,7 +163,8 @@ impl Life {
 
     pub fn tick(&mut self, now: Moment, out: &mut Vec<Output>) -> io::Result<()> {
         self.keeper.now = now.steady;
-        let recorder = (&mut self.recorder, self.keeper.replicator.saved().map_or(0, |it| it.end));
+        let confirmed = self.keeper.replicator.saved().map_or(0, |it| it.end);
+        let recorder = (&mut self.recorder, (self.unannounced == 0).then_some(confirmed));
         if let Some(span) =
             self.salvage.tick(now, recorder, &self.losses.all(), &mut self.keeper.outbox)?
         {

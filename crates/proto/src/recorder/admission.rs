@@ -7,7 +7,7 @@ use inquest_log::{Entry, Packer, Record};
 use inquest_roster::{Incarnation, NodeId, Time};
 use inquest_rules::{Budget, Cause, Event, Refused};
 
-use super::room::{CROWDED, Source};
+use super::room::{CRAMMED, CROWDED, Source};
 use super::scribe::LogWriter;
 use crate::MAX_WRITE_TUPLES;
 
@@ -22,6 +22,7 @@ pub(super) struct Attempt {
     source: Option<Source>,
     /// A reset may, and so may a write that is given again.
     pub may_overfill: bool,
+    pub has_note: bool,
     adds: bool,
     budget: Budget,
     /// Whether earlier tuples of its write have taken most of that.
@@ -92,8 +93,17 @@ impl LogWriter {
             budget.logged = budget.logged.saturating_add(self.engine.stored_bytes());
         }
         self.engine.begin(budget);
-        let (fullness, stored_bytes) = (self.fullness(), self.engine.stored_bytes());
-        Attempt { source, may_overfill: false, adds, budget, is_short, fullness, stored_bytes }
+        let (fullness, stored_bytes) = (self.fullness(), self.room.stored_bytes(&self.engine));
+        Attempt {
+            source,
+            may_overfill: false,
+            has_note: false,
+            adds,
+            budget,
+            is_short,
+            fullness,
+            stored_bytes,
+        }
     }
 
     /// Keeps the step that gave `events`, or takes it back.
@@ -135,7 +145,10 @@ impl LogWriter {
         if is_input && self.engine.has_met_wide_group() {
             return Err(Refused::WideGroup);
         }
-        if self.engine.stored_bytes() > attempt.stored_bytes {
+        let brings_text = || attempt.has_note || events.iter().any(Event::has_long_value);
+        if self.room.stored_bytes(&self.engine) > attempt.stored_bytes
+            || attempt.adds && attempt.fullness > CRAMMED && !events.is_empty() && brings_text()
+        {
             self.check_room(source, attempt)?;
         }
         let budget = self.rehearsal_budget();
@@ -151,7 +164,7 @@ impl LogWriter {
         Ok(())
     }
 
-    /// For a step that has made the state grow. Names the peer that must give way, if one must.
+    /// For a step that may have made the snapshot grow. Names the peer that must give way, if one must.
     fn check_room(&mut self, source: Source, attempt: &Attempt) -> Result<(), Refused> {
         let fullness = self.fullness();
         let (growth, is_full) = (fullness - attempt.fullness, fullness > 1.0);

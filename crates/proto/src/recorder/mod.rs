@@ -23,6 +23,7 @@ mod leaving;
 mod outbound;
 mod packing;
 mod rate_limit;
+mod reasons;
 mod renewals;
 mod restore;
 mod resume;

@@ -10,9 +10,10 @@ use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Engine, PREFETCHED_KEYS, Tuple};
 
 use super::packing::Aside;
+use super::reasons::Reasons;
 use super::resume::RecentPast;
 use super::scribe::LogWriter;
-use super::writes::{given, note_of};
+use super::writes::given;
 use super::{CatchUp, Identity, Limits, Link, Moment, Recorder, TickLimit, Writes};
 use crate::link::Sender;
 use crate::{Author, Counters};
@@ -33,6 +34,7 @@ pub(crate) enum Past<'a> {
 /// What is rebuilt from the records, besides the index.
 struct State {
     engine: Engine,
+    reasons: Reasons,
     links: BTreeMap<NodeId, Link>,
     absences: Absences,
     /// The last session to each peer.
@@ -55,7 +57,7 @@ impl Recorder {
     ///
     /// Also gives the span of a loss, which the caller must admit in the seal. As a rule the log admits
     /// it too. But a choice outlives its causes, and cannot be logged again without them, so a node that
-    /// has one keeps its state.
+    /// has one keeps its state. So does one whose inputs do not fit in one block.
     pub fn restore(identity: Identity, past: Past, now: Moment) -> Read<(Self, Option<LostSpan>)> {
         let intact = match &past {
             Past::Cut { log, journal, .. } => Some((*log, journal.clone())),
@@ -70,7 +72,9 @@ impl Recorder {
             Past::Lost { head, .. } => Some(span(Time(0), head)),
         };
         let (recorder, refused) = Self::rebuild(identity.clone(), past, now)?;
-        if let Some((log, journal)) = intact.filter(|_| !refused.is_empty()) {
+        if let Some((log, journal)) =
+            intact.filter(|_| !refused.is_empty() || recorder.has_remnants())
+        {
             let (kept, _) = Self::rebuild(identity.clone(), Past::Kept { log, journal }, now)?;
             if !kept.is_halted() {
                 return Ok((kept, lost));
@@ -129,7 +133,7 @@ impl Recorder {
             _ => None,
         };
         let mut recorder = Self {
-            scribe: LogWriter::new(identity, state.engine, packer, version),
+            scribe: LogWriter::new(identity, (state.engine, state.reasons), packer, version),
             links: state.links,
             writes: Writes::default(),
             tick_limit: TickLimit::default(),
@@ -183,27 +187,6 @@ impl Recorder {
         Ok((recorder, refused))
     }
 
-    /// Gives those that the rules refuse, in whatever order.
-    fn admit_loss(&mut self, now: Moment, mut given: Vec<Tuple>, operator: Author) -> Vec<Tuple> {
-        self.scribe.date(now.clock);
-        self.scribe.append(Entry::Lost);
-        let note = note_of(operator);
-        // What allows a choice may have been changed since, and so come after it.
-        loop {
-            let before = given.len();
-            given.retain(|tuple| self.give(tuple, true, Some(note.clone())).is_err());
-            if given.len() == before {
-                break;
-            }
-        }
-        for tuple in given.iter().cloned() {
-            let (first_given, origin) = (Some(self.scribe.time), Some(self.next_origin()));
-            let choice = Unchanged { first_given, origin, ..Unchanged::by_client(tuple, true) };
-            self.owe(choice, note.clone());
-        }
-        given
-    }
-
     fn repack(&mut self, journal: &[Record]) -> Read<()> {
         for record in journal {
             if record.position != self.scribe.position() {
@@ -223,8 +206,8 @@ impl State {
         let program =
             program.ok_or(Unread::Malformed("the log is newer than this node's roster"))?;
         let engine = Engine::new(program.clone(), identity.signer.node);
-        let (links, absences, opened) = Default::default();
-        Ok(Self { engine, links, absences, opened, owed_since: None })
+        let (reasons, links, absences, opened) = Default::default();
+        Ok(Self { engine, reasons, links, absences, opened, owed_since: None })
     }
 
     fn recall_all(&mut self, records: &[Record]) {
@@ -236,7 +219,10 @@ impl State {
 
     fn recall(&mut self, record: &Record) {
         match &record.entry {
-            Entry::Event { event, .. } => self.engine.restore(record.position, event),
+            Entry::Event { event, note } => {
+                self.reasons.count(event, note.as_deref());
+                self.engine.restore(record.position, event)
+            }
             Entry::Batch(commitment) => self.link(commitment.signer).receiver.hold(commitment),
             Entry::Reset { peer, .. } => self.link(*peer).receiver.reset(),
             Entry::Open { peer } => {

@@ -9,9 +9,13 @@ use inquest_roster::NodeId;
 use inquest_rules::Engine;
 
 use super::Tuning;
+use super::reasons::Reasons;
 
 /// How full the heaviest source may make the state.
 pub(super) const CROWDED: f64 = 7.0 / 8.0;
+/// Past this, nothing long is replaced either. What takes its place may compress worse, which shows only with
+/// the next snapshot, and that comes after at most a quarter of a block.
+pub(super) const CRAMMED: f64 = 0.9;
 /// After a restart, a peer is taken to have added at most this many times its own messages.
 const MAX_AMPLIFICATION: f64 = 64.0;
 
@@ -26,12 +30,12 @@ pub(super) struct Room {
     pub memory: usize,
     /// See [`Tuning::block_bytes`].
     block: usize,
-    /// How many times the engine's estimate the last snapshot took, or else `least_density`. Notes
-    /// can make it more.
+    pub reasons: Reasons,
+    /// How many times the [estimate](Self::stored_bytes) the last snapshot took, or else `least_density`.
     density: f64,
     /// What makes the state full at its limit, however well it compresses.
     least_density: f64,
-    /// The engine's estimate when the last block closed. What has come since may not compress at all.
+    /// The estimate when the last block closed. What has come since may not compress at all.
     closed_bytes: usize,
     /// Of the peer that has most.
     beliefs: usize,
@@ -42,12 +46,20 @@ pub(super) struct Room {
 
 impl Room {
     /// The log does not say who added what, so a restored state is split by the tuples that each gave.
-    pub fn new(tuning: &Tuning, engine: &Engine, peers: &[NodeId]) -> Self {
+    pub fn new(tuning: &Tuning, (engine, reasons): (&Engine, Reasons), peers: &[NodeId]) -> Self {
         let (memory, block, shares) = (tuning.state_bytes, tuning.block_bytes, BTreeMap::new());
         let density = tuning.state_limit.map_or(1.0, |limit| (block / 5 * 4) as f64 / limit as f64);
-        let (least_density, closed_bytes) = (density, engine.stored_bytes());
-        let mut room =
-            Self { memory, block, density, least_density, closed_bytes, beliefs: 0, shares };
+        let (least_density, closed_bytes) = (density, engine.stored_bytes() + reasons.bytes());
+        let mut room = Self {
+            memory,
+            block,
+            reasons,
+            density,
+            least_density,
+            closed_bytes,
+            beliefs: 0,
+            shares,
+        };
         peers.iter().for_each(|&peer| room.count_beliefs(engine, peer));
         let given = |&peer: &NodeId| engine.weight_of_beliefs(peer) as f64;
         let all = peers.iter().map(given).sum::<f64>() + engine.weight_of_inputs() as f64;
@@ -65,13 +77,19 @@ impl Room {
         self.block / 15 * 14
     }
 
+    /// About what a snapshot takes after the next flush, if nothing compresses.
+    pub fn stored_bytes(&self, engine: &Engine) -> usize {
+        engine.stored_bytes() + self.reasons.bytes()
+    }
+
     /// 1 if it is full.
     pub fn fullness(&self, engine: &Engine) -> f64 {
-        let new = engine.stored_bytes().saturating_sub(self.closed_bytes);
-        let old = engine.stored_bytes() - new;
+        let new = self.stored_bytes(engine).saturating_sub(self.closed_bytes);
+        let old = self.stored_bytes(engine) - new;
         let packed = old as f64 * self.density + new as f64 * self.density.max(1.0);
         let stored = packed / (self.block / 5 * 4) as f64;
-        stored.max((engine.weight() + self.retraction_bytes(engine)) as f64 / self.memory as f64)
+        let memory = engine.weight() + self.reasons.bytes() + self.retraction_bytes(engine);
+        stored.max(memory as f64 / self.memory as f64)
     }
 
     /// The most memory that a reset takes to retract.
@@ -117,12 +135,12 @@ impl Room {
 
     pub fn rescale(&mut self, engine: &Engine) {
         self.recount_beliefs(engine);
-        self.closed_bytes = engine.stored_bytes();
+        self.closed_bytes = self.stored_bytes(engine);
         let scale = self.fullness(engine) / self.shares.values().sum::<f64>().max(f64::EPSILON);
         self.shares.values_mut().for_each(|share| *share *= scale);
     }
 
-    /// A snapshot took `packed` bytes, when the engine put it at `stored`.
+    /// A snapshot took `packed` bytes, when it was estimated at `stored`.
     pub fn measure(&mut self, packed: usize, stored: usize) {
         let ratio = packed as f64 / stored.max(1) as f64;
         self.density = self.least_density.max(if packed > self.block / 16 { ratio } else { 0.0 });

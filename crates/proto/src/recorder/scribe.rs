@@ -13,6 +13,7 @@ use inquest_rules::{Budget, Engine, Event, PREFETCHED_KEYS, Refused, TableId};
 use super::admission::Spent;
 use super::allowance::Allowance;
 use super::packing::Packing;
+use super::reasons::{Reasons, bytes_of};
 use super::room::{Room, Source};
 use crate::{Change, Conduct, Scene, Step};
 
@@ -48,7 +49,7 @@ pub(super) struct LogWriter {
     pub allowances: BTreeMap<NodeId, Allowance>,
     /// What the open block's records take, by the engine's estimate.
     pub logged_bytes: usize,
-    /// The engine's estimate of a snapshot in the block that was closed last.
+    /// The estimate of a snapshot in the block that was closed last.
     closed_state_bytes: usize,
     /// The peer that must be cut off, if the last step has shown one.
     pub offender: Option<NodeId>,
@@ -74,7 +75,12 @@ macro_rules! scene {
 }
 
 impl LogWriter {
-    pub fn new(author: super::Identity, engine: Engine, packer: Packer, version: u32) -> Self {
+    pub fn new(
+        author: super::Identity,
+        (engine, reasons): (Engine, Reasons),
+        packer: Packer,
+        version: u32,
+    ) -> Self {
         let super::Identity { cluster, signer, conduct, tuning } = author;
         let packer = match tuning.snapshot_floor {
             Some(records) => packer.with_snapshot_floor(records),
@@ -85,7 +91,7 @@ impl LogWriter {
         packer.set_filed(cluster.rosters().has_format(version, Format::Fifth));
         let nodes = (0..=u16::MAX).map(NodeId).take(cluster.roster().nodes.len());
         let peers: Vec<_> = nodes.filter(|&peer| engine.has_beliefs(peer)).collect();
-        let room = Room::new(&tuning, &engine, &peers);
+        let room = Room::new(&tuning, (&engine, reasons), &peers);
         Self {
             cluster,
             signer,
@@ -153,7 +159,12 @@ impl LogWriter {
         attempt.may_overfill = may_overfill;
         let (at, mut events) = (self.position(), std::mem::take(&mut self.events));
         let result = self.conduct.step(scene!(self), &mut self.engine, at, step, &mut events);
-        self.admit(attempt, &events, spent)?;
+        let replaced = events.first().and_then(|it| self.room.reasons.count(it, note.as_deref()));
+        attempt.has_note = note.is_some();
+        if let Err(refused) = self.admit(attempt, &events, spent) {
+            replaced.into_iter().for_each(|it| self.room.reasons.take_back(it));
+            return Err(refused);
+        }
         self.log_events(events, note, |_| {});
         result
     }
@@ -282,7 +293,7 @@ impl LogWriter {
     pub fn count(&mut self, record: &Record) {
         self.logged_bytes += match &record.entry {
             Entry::Event { event, note } => {
-                event.logged_bytes() + note.as_ref().map_or(0, |it| it.who.len() + it.why.len())
+                event.logged_bytes() + note.as_deref().map_or(0, bytes_of)
             }
             _ => OTHER_RECORD_BYTES,
         };
@@ -297,7 +308,7 @@ impl LogWriter {
     fn end_block(&mut self) {
         self.date(self.time);
         self.closed = self.time;
-        (self.logged_bytes, self.closed_state_bytes) = (0, self.engine.stored_bytes());
+        (self.logged_bytes, self.closed_state_bytes) = (0, self.room.stored_bytes(&self.engine));
         self.room.rescale(&self.engine);
     }
 

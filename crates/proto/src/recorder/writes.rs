@@ -3,6 +3,7 @@
 mod leases;
 mod owed;
 mod pace;
+mod remnants;
 mod restoring;
 
 use std::collections::VecDeque;
@@ -38,6 +39,7 @@ pub(super) struct Writes {
     spent: Option<Spent>,
     written: restoring::Written,
     owed: owed::OwedChoices,
+    remnants: remnants::Remnants,
     runs: leases::Runs,
     unleased: leases::Unleased,
 }
@@ -227,7 +229,7 @@ fn standing(engine: &mut Engine, table: TableId) -> Vec<(Position, Tuple)> {
     live
 }
 
-pub(super) fn note_of(Author { who, why }: Author) -> Box<Note> {
+fn note_of(Author { who, why }: Author) -> Box<Note> {
     Box::new(Note { who: clip(who), why: unmarked(clip(why)) })
 }
 

@@ -67,6 +67,9 @@ pub(crate) struct Salvage {
     branches: BTreeMap<NodeId, Job<Branch>>,
     giving: Option<Giving>,
     unfinished: Unfinished,
+    /// A loss that was accepted at this start, if its block has had no room for all that was left. With it, where
+    /// the rest ends in the log once it is given.
+    remnants: Option<(Begun, Option<Position>)>,
     /// The end of the last branch that has to be tried again, its keeper, and why.
     obstacle: Option<(Head, NodeId, String)>,
     /// The heads that each keeper has shown, and could not give back to the log.
@@ -86,8 +89,10 @@ impl Salvage {
     ) -> io::Result<Self> {
         let workspace = Workspace { folder: data.clone(), max_writes: tuning.late_writes };
         let mut unfinished = Unfinished::load(data)?;
-        // A recovery may have gone on from it since.
-        unfinished.remove(|it| !it.is_lost_log && store.has(&it.end))?;
+        // A recovery may have gone on from it since, or a lost log has turned up before its loss was logged.
+        let tail = store.head().map(|it| it.body);
+        unfinished
+            .remove(|it| if it.is_lost_log { tail == Some(it.end) } else { store.has(&it.end) })?;
         Ok(Self {
             spans: doubts(&rosters, store.owner()).collect(),
             own: Own { rosters, store, settled: Arc::default(), workspace },
@@ -95,12 +100,21 @@ impl Salvage {
             branches: BTreeMap::new(),
             giving: None,
             unfinished,
+            remnants: None,
             obstacle: None,
             broken: BTreeMap::new(),
             lineages: Lineages::default(),
             lost_log: LostLog::default(),
             next_poll: Time(0),
         })
+    }
+
+    /// The log goes on from `end` after a loss that began at `from`, and the recorder [has more](Recorder::has_remnants)
+    /// to give. If the node stops first, that comes back with the [lost log](lost_log).
+    pub fn await_remnants(&mut self, end: Head, from: Time) -> io::Result<()> {
+        let begun = Begun { end, keeper: self.own.store.owner(), from, is_lost_log: true };
+        self.remnants = Some((begun, None));
+        self.unfinished.add(begun)
     }
 
     /// The notaries have lost seals of this time, and the log has no block of it.
@@ -183,18 +197,23 @@ impl Salvage {
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        (self.giving.is_some() || !self.branches.is_empty()).then_some(self.next_poll)
+        (self.giving.is_some() || self.remnants.is_some() || !self.branches.is_empty())
+            .then_some(self.next_poll)
     }
 
     /// Gives the span in which the node has lacked writes, with the first and the last that it restores
-    /// of a branch. The caller saves that before the writes are durable. The log is `confirmed` up to that position.
+    /// of a branch. The caller saves that before the writes are durable. The log is `confirmed` up to that position,
+    /// once the node records.
     pub fn tick(
         &mut self,
         now: Moment,
-        (recorder, confirmed): (&mut Recorder, Position),
+        (recorder, confirmed): (&mut Recorder, Option<Position>),
         losses: &[SealedLoss],
         out: &mut Outbox,
     ) -> io::Result<Option<LostSpan>> {
+        if self.remnants.is_some() {
+            return self.give_remnants(now, recorder, confirmed);
+        }
         let Own { rosters, store, .. } = &self.own;
         self.lost_log.ask(now.steady, &recorder.head(), (store, rosters), losses, out);
         let owner = store.owner();
@@ -219,7 +238,7 @@ impl Salvage {
         }
         let span = self.give(now, recorder, losses)?;
         let is_saved = |it: &mut Giving| {
-            it.given_until().is_some_and(|end| it.restored == 0 || end <= confirmed)
+            it.given_until().is_some_and(|end| it.restored == 0 || Some(end) <= confirmed)
         };
         self.giving.take_if(is_saved).map(|work| self.finish(work)).transpose()?;
         Ok(span)
@@ -232,7 +251,8 @@ impl Salvage {
     fn keeper_at_work(&self) -> Option<NodeId> {
         let is_read = |job: &Job<Branch>| !matches!(job, Job::Here(it) if !it.has_begun());
         let mut read = self.branches.iter().filter(|(_, job)| is_read(job)).map(|(&it, _)| it);
-        self.giving.as_ref().map(|it| it.keeper).or_else(|| read.next())
+        let giving = self.giving.as_ref().map(|it| it.keeper);
+        self.remnants.map(|(it, _)| it.keeper).or(giving).or_else(|| read.next())
     }
 
     fn is_news(&self, keeper: NodeId, head: &Signed<Head>, signer: &Signer) -> bool {
@@ -285,6 +305,26 @@ impl Salvage {
             };
             self.branches.insert(keeper, Job::start(self.aside, read));
         }
+    }
+
+    fn give_remnants(
+        &mut self,
+        now: Moment,
+        recorder: &mut Recorder,
+        confirmed: Option<Position>,
+    ) -> io::Result<Option<LostSpan>> {
+        let due = self.remnants.as_mut().filter(|_| self.next_poll <= now.steady);
+        let Some((Begun { end, from, .. }, given_until)) = due else { return Ok(None) };
+        self.next_poll = now.steady.plus_ms(POLL_MS);
+        if given_until.is_none() {
+            *given_until = confirmed.and_then(|_| recorder.give_remnants(now));
+            return Ok(given_until.map(|_| LostSpan { from: *from, until: now.clock }));
+        }
+        if *given_until <= confirmed {
+            self.unfinished.remove(|it| it.end == *end)?;
+            self.remnants = None;
+        }
+        Ok(None)
     }
 
     fn begin_giving(&mut self, recorder: &mut Recorder) {

@@ -171,16 +171,17 @@ fn owed_at(log: &Log) -> Read<Vec<Stranded>> {
 
 /// If the node has gone back to `resumed` to get rid of an oversize block, gives the writes of the
 /// blocks that it has left. They cannot wait for a [`Salvage`](super::Salvage): the next block has
-/// the same snapshot to take, and it fits only with what the operator has dropped since.
+/// the same snapshot to take, and it fits only with what the operator has dropped since. Says whether
+/// there were any such blocks, whose history is then a gap.
 pub(crate) fn carry_past_oversize(
     store: &LogStore,
     rosters: &Rosters,
     resumed: &Head,
     recorder: &mut Recorder,
-) {
+) -> bool {
     let follows = |block: &SignedBlock| block.label.previous == *resumed && is_oversize(block);
     if !store.blocks_aside(resumed.blocks).any(|block| follows(&block)) {
-        return;
+        return false;
     }
     let latest = store.ends_aside().into_iter().map(|end| end.body).max_by_key(|end| end.closed);
     let before = |block: &SignedBlock| {
@@ -197,6 +198,7 @@ pub(crate) fn carry_past_oversize(
     for write in last_writes.in_order() {
         recorder.restore_at_start(&write);
     }
+    true
 }
 
 #[cfg(test)]

@@ -147,8 +147,7 @@ impl Stranded {
     }
 
     pub fn new_note(&self) -> Box<Note> {
-        let blank = || Box::new(Note { who: String::new(), why: String::new() });
-        let mut note = self.note.clone().unwrap_or_else(blank);
+        let mut note = self.note.clone().unwrap_or_default();
         if marked_time(&note.why).is_some() {
             note.why.truncate(note.why.rfind(RESTORED).unwrap_or_default());
         }

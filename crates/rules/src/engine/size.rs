@@ -89,6 +89,11 @@ impl Totals {
 }
 
 impl Event {
+    /// Whether what its value adds to a snapshot depends on how well that compresses.
+    pub fn has_long_value(&self) -> bool {
+        self.present && self.tuple.value().len() > SHORT_VALUE_BYTES
+    }
+
     /// About the most that its record adds to a block.
     pub fn logged_bytes(&self) -> usize {
         let size = Size { key: self.tuple.key().len(), value: self.tuple.value().len() };

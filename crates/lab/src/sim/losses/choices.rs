@@ -141,7 +141,7 @@ impl Trial {
     }
 
     /// In every copy. An operator accepts that.
-    fn lose_the_last_block(&mut self) {
+    pub(super) fn lose_the_last_block(&mut self) {
         let owner = self.owner;
         self.give(&format!("wanted(t{})", self.world.now.0), true);
         self.wait(|world| {

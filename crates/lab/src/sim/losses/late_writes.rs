@@ -4,18 +4,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use inquest_net::Change;
-use inquest_proto::{FormerKeys, Status};
+use inquest_proto::copies::CopyMessage;
+use inquest_proto::{FormerKeys, Message, Status, Tuning};
 use inquest_roster::NodeId;
 use inquest_rules::{Tuple, Value};
 use rand::Rng;
 
 use super::{Trial, seeds};
-use crate::sim::plan::{Action, Stop};
+use crate::sim::plan::Stop;
 use crate::sim::truth::sealed_records;
 
 const RULES: &str = "
 input item(n: int -> value: int).
 input barred(n: int).
+input wanted(name: text).
 choice pick(n: int).
 allow take: pick(N) :- item(N, _), not barred(N).
 feed cache.
@@ -49,7 +51,10 @@ fn a_node_that_restarts_with_half_of_its_writes_back_says_so_until_an_operator_g
     let (mut trial, keeper, model) = stage(Loss::WholeLog, 7, 1);
     trial.world.start(keeper);
     trial.await_some_writes();
-    trial.world.act(Action::Stop(keeper, Stop::Kill));
+    // Other witnesses may have copied the log by now.
+    trial.world.meddler = Box::new(|_, _, message| {
+        Some(message).filter(|it| !matches!(it, Message::Copy(CopyMessage::Fetched(..))))
+    });
     trial.restart_owner(Stop::Kill);
     trial.run(60_000);
     assert!(trial.sealed_state() != standing(&model));
@@ -58,6 +63,7 @@ fn a_node_that_restarts_with_half_of_its_writes_back_says_so_until_an_operator_g
     trial.tell_to_accept_loss(FormerKeys::MayBeStolen);
     trial.run(25_000);
     assert!(trial.status().late_writes.is_none() && !trial.is_in_gap());
+    trial.world.meddler = Box::new(|_, _, message| Some(message));
     trial.recover();
     assert_eq!(trial.sealed_state(), standing(&model));
 }
@@ -92,6 +98,28 @@ fn late_observations_yield_to_a_feed_that_has_vouched_since_and_otherwise_end_it
             panic!("a lease has three numbers");
         };
         assert_eq!(since > until.max(again), !has_vouched, "{since} to {until}");
+    }
+}
+
+#[test]
+fn inputs_that_have_no_room_in_the_block_of_an_accepted_loss_follow_it_within_its_gap() {
+    for restarts in [false, true] {
+        let (mut trial, mut model) = (trial(7, 1 << 18), Model::new());
+        trial.write_at_random(&mut model, 20);
+        trial.run(3_000);
+        trial.world.host(trial.owner).block_bytes = 4 << 10;
+        trial.lose_the_last_block();
+        trial.world.host(trial.owner).block_bytes = Tuning::default().block_bytes;
+        if restarts {
+            trial.restart_owner(Stop::Kill);
+        }
+        let is_whole = |trial: &Trial| trial.sealed_state().is_superset(&standing(&model));
+        assert!(!is_whole(&trial));
+        for _ in 0..300 {
+            assert!(is_whole(&trial) || trial.is_in_gap());
+            trial.run(100);
+        }
+        assert!(is_whole(&trial) && !trial.is_in_gap() && trial.status().late_writes.is_none());
     }
 }
 

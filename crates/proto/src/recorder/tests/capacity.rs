@@ -130,7 +130,7 @@ fn a_raised_limit_takes_more_only_of_what_a_snapshot_can_hold() {
 }
 
 #[test]
-fn long_reasons_count_once_a_snapshot_has_measured_them() {
+fn new_inputs_with_long_reasons_fill_the_state() {
     let mut wire = small(2);
     for n in 0..3_000 {
         let why = (0..4).map(|part| text(4 * n + part)).collect();
@@ -140,6 +140,47 @@ fn long_reasons_count_once_a_snapshot_has_measured_them() {
     }
     assert!(wire.holds(1, "slot(500)") && !wire.holds(1, "slot(2999)"));
     assert!(takes_a_snapshot(&mut wire));
+    assert_copyable(&mut wire);
+}
+
+#[test]
+fn new_values_with_long_reasons_are_refused_before_the_snapshot_outgrows_a_block() {
+    let (mut wire, numbers) = (small(2), || (0..3_000).step_by(50));
+    let give = |wire: &mut Wire, first: u64, value: &str, author| {
+        let tuples = (first..first + 50).map(|n| format!("note({n}, {value}, b)"));
+        wire.try_write(1, tuples, true, author).unwrap();
+        wire.run(100);
+    };
+    numbers().for_each(|first| give(&mut wire, first, "old", None));
+    for first in numbers() {
+        give(&mut wire, first, "new", Some(Author { who: "w".repeat(500), why: "y".repeat(500) }));
+        if first == 1_000 {
+            wire.restart(1);
+        }
+    }
+    assert!(!wire.ends[1].refusals.is_empty() && wire.ends[1].recorder.scribe.fullness() <= 1.0);
+    assert!(takes_a_snapshot(&mut wire));
+    numbers().for_each(|first| give(&mut wire, first, "old", None));
+    assert_eq!(wire.ends[1].recorder.scribe.room.reasons.bytes(), 0);
+    assert_copyable(&mut wire);
+}
+
+#[test]
+fn values_that_compress_are_not_all_replaced_by_ones_that_do_not() {
+    let mut wire = small(2);
+    wire.state_limit = Some(3 * BLOCK_BYTES);
+    shrink_blocks(&mut wire, 1);
+    let alike = |n| format!("note({n}, \"{}\", \"{}\")", text(0), text(1));
+    for is_alike in [true, false] {
+        for start in (0..3_000).step_by(50) {
+            let both = (start..start + 50).map(alike).zip(notes(start..start + 50));
+            wire.write(1, both.map(|it| if is_alike { it.0 } else { it.1 }), true);
+            wire.run(1_000);
+        }
+        assert_eq!(wire.ends[1].refusals.is_empty(), is_alike);
+    }
+    // So many live keys put the next one off.
+    assert!((0..2).any(|_| takes_a_snapshot(&mut wire)));
     assert_copyable(&mut wire);
 }
 

@@ -8,6 +8,7 @@ use inquest_roster::{Position, Signer, Time};
 use inquest_rules::{Refused, Tuple};
 
 use super::given;
+use crate::recorder::room::CROWDED;
 use crate::recorder::{Moment, Recorder};
 use crate::salvage::Stranded;
 
@@ -113,7 +114,9 @@ impl Recorder {
     fn give_stranded(&mut self, write: &Stranded) -> bool {
         let before = self.scribe.position();
         self.writes.owed.cancel(write.tuple.key());
-        let refusal = self.give(&write.tuple, write.present, Some(write.new_note())).err();
+        // Its reason may be longer than it was, and must not take the room of the writes that follow.
+        let note = (self.scribe.fullness() <= CROWDED).then(|| write.new_note());
+        let refusal = self.give(&write.tuple, write.present, note).err();
         match &refusal {
             Some(Refused::Unmet { .. }) => {
                 self.owe(write.mark(), write.new_note());
