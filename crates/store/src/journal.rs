@@ -12,6 +12,7 @@ use std::sync::Arc;
 use inquest_roster::Hash;
 
 use crate::folder::read_all;
+use crate::length::Length;
 use crate::{DiskFile, Folder};
 
 const ENTRY_HEADER_BYTES: usize = 8;
@@ -28,12 +29,32 @@ pub struct Journal {
     durable_bytes: u64,
     unsynced: Vec<u8>,
     checksum: u32,
+    entries: u64,
+    /// How many of them have been durable, if the journal is [counted](Journal::counted).
+    length: Option<Length>,
 }
 
 impl Journal {
     pub fn open(folder: &Folder, name: &str) -> io::Result<Self> {
         let (file, folder, name) = (folder.file(name)?, folder.clone(), name.to_owned());
-        Ok(Self { folder, name, file, durable_bytes: 0, unsynced: Vec::new(), checksum: 0 })
+        let (durable_bytes, unsynced, checksum, entries, length) = Default::default();
+        Ok(Self { folder, name, file, durable_bytes, unsynced, checksum, entries, length })
+    }
+
+    /// One that can tell whether it [has lost entries](Self::has_lost_entries), by a count in a second file.
+    pub fn counted(folder: &Folder, name: &str) -> io::Result<Self> {
+        let length = Some(Length::open(folder, &format!("{name}-length"))?);
+        Ok(Self { length, ..Self::open(folder, name)? })
+    }
+
+    /// Whether the replay has ended before an entry that was durable. Ask before the next append.
+    pub fn has_lost_entries(&self) -> bool {
+        self.length.as_ref().is_some_and(|it| it.count() > self.entries)
+    }
+
+    /// Call this before the next base becomes durable, or a crash just then would pass for damage.
+    pub fn forget_count(&mut self) -> io::Result<()> {
+        self.length.as_ref().map_or(Ok(()), Length::remove)
     }
 
     /// The entries that were written after `base`, if any. Appends continue after them.
@@ -63,7 +84,7 @@ impl Journal {
     /// Adds an entry, in memory until the next sync.
     pub fn append(&mut self, entry: &[u8]) {
         let length = u32::try_from(entry.len()).expect("an entry is under 4 GiB");
-        self.checksum = chained(self.checksum, entry);
+        (self.checksum, self.entries) = (chained(self.checksum, entry), self.entries + 1);
         self.unsynced.extend(length.to_le_bytes());
         self.unsynced.extend(self.checksum.to_le_bytes());
         self.unsynced.extend_from_slice(entry);
@@ -82,11 +103,12 @@ impl Journal {
         self.durable_bytes += self.unsynced.len() as u64;
         self.unsynced.clear();
         self.unsynced.shrink_to(KEPT_BUFFER_BYTES);
+        self.length.iter().for_each(|it| it.set(self.entries));
         Ok(())
     }
 
     fn start(&mut self, base: Hash) {
-        self.durable_bytes = 0;
+        (self.durable_bytes, self.entries) = (0, 0);
         self.unsynced.clear();
         self.checksum = crc32fast::hash(&base.0);
     }
@@ -141,6 +163,43 @@ mod tests {
             let entries = replayed(&disk, BASE);
             assert!((synced..=synced + 1).contains(&entries.len()), "seed {seed}");
             assert!(entries.iter().enumerate().all(|(number, found)| *found == entry(number)));
+        }
+    }
+
+    #[test]
+    fn a_counted_journal_tells_damage_from_any_power_loss() {
+        let has_lost = |disk: &MemoryDisk| {
+            let mut journal = Journal::counted(&disk.folder(), "votes").unwrap();
+            let base = disk.folder().load("base").unwrap().unwrap_or_default();
+            journal.replay(Hash::of("base", &base)).unwrap();
+            journal.has_lost_entries()
+        };
+        // The first base comes again.
+        let write = |disk: &MemoryDisk| {
+            let mut journal = Journal::counted(&disk.folder(), "votes")?;
+            for (base, syncs) in [(0, 5), (1, 2), (0, 3)] {
+                journal.forget_count()?;
+                disk.folder().save("base", &[base])?;
+                journal.reset(Hash::of("base", &[base]));
+                for number in 0..syncs {
+                    (0..3).for_each(|part| journal.append(&entry(number + part + syncs)));
+                    journal.sync()?;
+                }
+            }
+            io::Result::Ok(())
+        };
+        for seed in 0..400 {
+            let disk = MemoryDisk::new(seed);
+            disk.fail_after(seed % 80, DiskFault::PowerLoss);
+            let _ = write(&disk);
+            disk.lose_power();
+            assert!(!has_lost(&disk), "seed {seed}");
+        }
+        for offset in [0, 5, 100, 1_000, 5_000] {
+            let disk = MemoryDisk::new(0);
+            write(&disk).unwrap();
+            disk.folder().file("votes").unwrap().write(offset, &[0xee]).unwrap();
+            assert!(has_lost(&disk), "at {offset}");
         }
     }
 

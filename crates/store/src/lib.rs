@@ -11,6 +11,7 @@ mod disk;
 mod fleet_notes;
 mod folder;
 mod journal;
+mod length;
 mod log;
 mod memory;
 mod scratch;

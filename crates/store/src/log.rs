@@ -16,7 +16,6 @@ mod aside;
 mod branches;
 mod compact;
 mod holes;
-mod length;
 mod loose;
 mod parity;
 mod read;
@@ -35,6 +34,7 @@ use inquest_roster::{Hash, NodeId, Signed};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::archived::{Archived, Receipt, Slots};
+use crate::length::Length;
 use crate::segment::Segment;
 use crate::shelf::{Caches, StoreId};
 use crate::{Folder, Label, SEGMENT_BLOCKS};
@@ -51,7 +51,7 @@ struct Shared {
     writing: Mutex<()>,
     /// Held while a file is opened or replaced, so that the cache never gets one that is gone.
     opening: RwLock<()>,
-    length: length::Length,
+    length: Length,
     state: Mutex<State>,
 }
 
@@ -117,7 +117,7 @@ impl LogStore {
             ..State::default()
         };
         let (writing, opening, state) = (Mutex::new(()), RwLock::new(()), Mutex::new(state));
-        let length = length::Length::open(&folder)?;
+        let length = Length::open(&folder, "length")?;
         let shared = Shared { id, folder, caches, writing, opening, length, state };
         let store = Self(Arc::new(shared), None);
         store.find_tail()?;
@@ -155,7 +155,7 @@ impl LogStore {
     /// Whether the disk is known to have lost a block with this number or a later one.
     pub fn has_lost_from(&self, number: u64) -> bool {
         let kept = self.head().map_or(0, |head| head.body.blocks);
-        self.0.length.blocks() > kept.max(number) || self.last_damaged() >= Some(number)
+        self.0.length.count() > kept.max(number) || self.last_damaged() >= Some(number)
     }
 
     /// The blocks that reads have found damaged since the last call.

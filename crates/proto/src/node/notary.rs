@@ -285,6 +285,7 @@ impl Files {
                 Save::Base(base) => {
                     // The journal could give these again. A failure stops nothing: others have them too.
                     let _ = self.notes.write();
+                    self.journal.forget_count()?;
                     self.folder.save(BASE_FILE, &base)?;
                     self.journal.reset(journal_base(&base));
                 }
@@ -341,8 +342,12 @@ fn shelve(said: &mut NotaryOutput, shelf: &FleetShelf) -> Option<VolumeRef> {
 
 fn load(folder: &Folder) -> io::Result<(Saved, Journal)> {
     let base = folder.load(BASE_FILE)?;
-    let mut journal = Journal::open(folder, JOURNAL_FILE)?;
-    let appended = journal.replay(journal_base(base.as_deref().unwrap_or_default()))?;
+    let mut journal = Journal::counted(folder, JOURNAL_FILE)?;
+    let mut appended = journal.replay(journal_base(base.as_deref().unwrap_or_default()))?;
+    if journal.has_lost_entries() {
+        tracing::warn!("the notary's journal is damaged, so its disk counts as a restored one");
+        journal.append(appended.push_mut(Saved::restore_mark()));
+    }
     Ok((Saved { base, appended }, journal))
 }
 

@@ -22,7 +22,7 @@ use crate::{Halt, Ledger};
 pub enum Mark {
     /// It had nothing that the notary could read.
     Empty,
-    /// `inquest restore` has said that it is from a backup.
+    /// `inquest restore` has said that it is from a backup, or its journal has lost entries.
     Restored,
     /// The notary has caught up, and the node has yet to record.
     Voting,

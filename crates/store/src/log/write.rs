@@ -35,7 +35,7 @@ impl LogStore {
             self.remove_stubs(u64::MAX)?;
         }
         self.write(number, |segment| segment.write_last(block))?;
-        self.0.length.set(&self.0.folder, self.0.length.blocks().max(number + 1));
+        self.0.length.set(self.0.length.count().max(number + 1));
         let mut state = self.0.state.lock();
         if state.tail.as_ref().is_none_or(|tail| tail.number() + 1 != number) {
             state.whole_from = number;
@@ -145,7 +145,7 @@ impl LogStore {
             (state.segments.clone(), first_kept)
         };
         if first_kept == u64::MAX {
-            self.0.length.remove(&self.0.folder)?;
+            self.0.length.remove()?;
         }
         self.remove_stubs(first_kept / SEGMENT_BLOCKS)?;
         old.range(..first_kept / SEGMENT_BLOCKS).try_for_each(|&index| self.remove_segment(index))
@@ -160,7 +160,7 @@ impl LogStore {
             match self.try_read(number, |segment| segment.block(number))? {
                 // It may have outlived only the process.
                 Some(block) => break segment.0.sync().map(|()| Some(block.0.label))?,
-                None if number >= self.0.length.blocks() => {}
+                None if number >= self.0.length.count() => {}
                 None => self.keep_pages_of(number)?,
             }
             self.write(number, |segment| segment.clear(number..number + 1))?;
@@ -179,7 +179,7 @@ impl LogStore {
         for error in damaged.into_iter().filter_map(|number| self.keep_pages_of(number).err()) {
             tracing::error!("{error}");
         }
-        self.0.length.set(&self.0.folder, first);
+        self.0.length.set(first);
         let (index, segments) = (first / SEGMENT_BLOCKS, self.0.state.lock().segments.clone());
         let dropped = segments.range(index + 1..).rev().try_for_each(|&later| {
             let (start, end) = (later * SEGMENT_BLOCKS, (later + 1) * SEGMENT_BLOCKS);

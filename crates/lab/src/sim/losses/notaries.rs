@@ -5,6 +5,8 @@ use std::sync::Arc;
 use inquest_check::Cluster;
 use inquest_log::Head;
 use inquest_roster::{COPIES, Format, NodeId, NotedHead, Rosters, Signed, Standing};
+use inquest_seal::Mark;
+use inquest_seal::recovery::Orders;
 use inquest_store::{MemoryDisk, Shelf};
 
 use super::Trial;
@@ -48,6 +50,26 @@ fn a_backup_that_is_older_than_retention_costs_no_write_that_a_late_witness_has(
         let spans = trial.admitted_spans(trial.owner);
         assert!(spans.iter().all(|span| span.from >= sealed), "{spans:?} {sealed:?}");
     }
+}
+
+#[test]
+fn notaries_with_damaged_journals_seal_no_height_twice() {
+    let mut trial = Trial::of_plain_node(11);
+    trial.confirm_writes();
+    trial.stop_all();
+    for notary in trial.notaries() {
+        let folder = trial.world.host(notary).disk.folder().subfolder("notary").unwrap();
+        folder.save("votes", b"damaged").unwrap();
+    }
+    trial.start_all_but(&[]);
+    trial.run(30_000);
+    assert!(trial.world.history.forks.is_empty() && trial.world.needs_recovery());
+    let process = |node: NodeId| trial.world.hosts[node.index()].process.as_ref().unwrap();
+    let marks = Vec::from_iter(trial.notaries().into_iter().map(|it| process(it).sealing.mark));
+    assert!(marks.iter().all(|&it| it == Some(Mark::Restored)), "{marks:?}");
+    trial.world.recover(&Orders::default()).unwrap();
+    trial.recover();
+    trial.assert_nothing_is_lost();
 }
 
 #[test]
