@@ -177,6 +177,21 @@ fn a_later_era_keeps_the_doubts_that_no_late_disk_has_filled() {
 }
 
 #[test]
+fn a_node_that_was_added_after_the_backup_is_not_in_doubt_before_it() {
+    let doubted_from = |change: fn(&mut Scene)| {
+        let mut scene = Scene::new();
+        changes::add(&mut scene.fleet);
+        change(&mut scene);
+        let doubts = scene.plan().unwrap().doubts;
+        doubts.iter().filter(|it| it.node == NodeId(8)).map(|it| it.from).min().unwrap()
+    };
+    assert!((at(100)..at(110)).contains(&doubted_from(|_| {})));
+    assert!((at(100)..at(110)).contains(&doubted_from(Scene::recover)));
+    // Another history may have had it at any time.
+    assert_eq!(doubted_from(|it| _ = it.unmarked()), at(0));
+}
+
+#[test]
 fn every_branch_that_a_trusted_tail_could_bring_is_listed() {
     let mut scene = Scene::new();
     let other = scene.first.grown(&scene.founded, 112, &[115..=120]);
