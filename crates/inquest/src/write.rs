@@ -41,7 +41,7 @@ pub async fn run(args: Args, present: bool, dir: &Dir, json: bool) -> anyhow::Re
             let tuple = if present {
                 program.parse_tuple(text, roster)
             } else {
-                program.parse_key(text, roster)
+                program.parse_dropped(text, roster)
             };
             let tuple = tuple.map_err(|error| BadQuery::Tuple { text: text.clone(), error })?;
             let kind = program.table(tuple.table()).map(|table| table.kind);

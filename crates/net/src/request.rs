@@ -294,7 +294,7 @@ pub struct Holdings {
 /// An input or a choice, as the tuple's table says, given or taken back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
-    /// The key alone unless `present`.
+    /// Unless `present`, the key alone, or with the values that it must not differ from.
     pub tuple: Tuple,
     pub present: bool,
 }

@@ -39,7 +39,7 @@ pub struct Ticket {
     /// 0 if the batch was never queued.
     pub(crate) id: u64,
     logged: oneshot::Receiver<Result<Applied, Refusal>>,
-    confirmed: oneshot::Receiver<()>,
+    confirmed: oneshot::Receiver<Result<(), Refusal>>,
     applied: Option<Result<Applied, Refusal>>,
 }
 
@@ -175,7 +175,7 @@ impl Ticket {
     /// Waits until witnesses hold the batch and it is sealed, so that it survives the loss of this node's disk.
     pub(crate) async fn confirmed(mut self) -> Result<Applied, Refusal> {
         let applied = self.logged().await?;
-        self.confirmed.await.map_err(|_| started_over()).map(|()| applied)
+        self.confirmed.await.unwrap_or_else(|_| Err(started_over())).map(|()| applied)
     }
 }
 
@@ -209,7 +209,7 @@ struct WritesState {
 
 struct Waiter {
     logged: Option<oneshot::Sender<Result<Applied, Refusal>>>,
-    confirmed: oneshot::Sender<()>,
+    confirmed: oneshot::Sender<Result<(), Refusal>>,
 }
 
 impl Writes {
@@ -236,7 +236,11 @@ impl Writes {
                 self.state.lock().waiters.insert(id, waiter);
             }
             Outcome::Unknown => waiter.answer(Err(Refusal::Interrupted)),
-            Outcome::Confirmed { .. } => drop(waiter.confirmed.send(())),
+            Outcome::Confirmed { .. } => drop(waiter.confirmed.send(Ok(()))),
+            Outcome::Forgotten => {
+                let why = "it is logged, but a million later batches wait for a seal too";
+                let _ = waiter.confirmed.send(Err(Refusal::Unconfirmed(why.into())));
+            }
         }
     }
 

@@ -52,6 +52,8 @@ pub enum Outcome {
     Confirmed { time: Time },
     /// The node's disk failed before the write was confirmed. It may or may not survive.
     Unknown,
+    /// It is logged, and will be sealed in its turn. But so many later ones wait that the node will not say when.
+    Forgotten,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

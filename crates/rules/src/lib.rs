@@ -50,7 +50,7 @@ pub use program::{Invalid, Program};
 pub use shortfall::Shortfall;
 pub use syntax::ParseError;
 pub use table::{Column, Kind, Observed, Table};
-pub use text::{find_node, has_alias, unpasted};
+pub use text::{Columns, find_node, has_alias, unpasted};
 pub use tuple::{MAX_KEY_BYTES, MAX_TUPLE_BYTES, TableId, Tuple};
 pub use value::{Type, Value};
 

@@ -16,16 +16,31 @@ use crate::{Invalid, Kind, ParseError, Pattern, Program, Table, Tuple, Type, Val
 
 const SENT_TO: &str = "to ";
 
+/// Which columns of a text are read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Columns {
+    All,
+    Key,
+    /// All if it has them, and otherwise the key.
+    Given,
+}
+
 impl Program {
     /// Reads a tuple with all of its columns.
     pub fn parse_tuple(&self, text: &str, roster: &Roster) -> Result<Tuple, ParseError> {
-        let read = || Typed::read(self, text, roster)?.tuple(self, false);
+        let read = || Typed::read(self, text, roster)?.tuple(self, Columns::All);
         read().map_err(|mistake| mistake.located(text))
     }
 
     /// Reads a key. Value columns may follow, and are dropped.
     pub fn parse_key(&self, text: &str, roster: &Roster) -> Result<Tuple, ParseError> {
-        let read = || Typed::read(self, text, roster)?.tuple(self, true);
+        let read = || Typed::read(self, text, roster)?.tuple(self, Columns::Key);
+        read().map_err(|mistake| mistake.located(text))
+    }
+
+    /// Reads what is to be dropped: a tuple if it has all of its values, and otherwise a key.
+    pub fn parse_dropped(&self, text: &str, roster: &Roster) -> Result<Tuple, ParseError> {
+        let read = || Typed::read(self, text, roster)?.tuple(self, Columns::Given);
         read().map_err(|mistake| mistake.located(text))
     }
 
@@ -35,12 +50,12 @@ impl Program {
         &self,
         text: &str,
         roster: &Roster,
-        key_only: bool,
+        columns: Columns,
     ) -> Result<Tuple, ParseError> {
         let read = || {
             let typed = Typed::read(self, text, roster)?;
             typed.check_names(roster)?;
-            typed.tuple(self, key_only)
+            typed.tuple(self, columns)
         };
         read().map_err(|mistake| mistake.located(text))
     }
@@ -257,12 +272,14 @@ impl<'a> Typed<'a> {
         })
     }
 
-    fn tuple(&self, program: &Program, key_only: bool) -> Result<Tuple, Mistake> {
+    fn tuple(&self, program: &Program, columns: Columns) -> Result<Tuple, Mistake> {
         if let Some(word) = self.address.map(|index| self.arguments[index]) {
             let mistake = word.mistake(format!("`{word}` is an address, not a prefix"));
             return Err(mistake.hint("add its length, as in 10.4.0.0/16"));
         }
         let table = self.table;
+        let is_whole = self.values.iter().flatten().count() == table.columns.len();
+        let key_only = columns == Columns::Key || columns == Columns::Given && !is_whole;
         let needed = if key_only { table.key_columns } else { table.columns.len() };
         let values: Vec<_> = self.values.iter().take(needed).map_while(Clone::clone).collect();
         if let Some(column) = table.columns[..needed].get(values.len()) {

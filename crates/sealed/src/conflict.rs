@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// A node's own word. Each stays until a client writes its key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conflicts {
-    /// The first few, in key order.
+    /// The first few.
     pub listed: Vec<Conflict>,
     pub count: u64,
 }

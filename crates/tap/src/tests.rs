@@ -489,7 +489,17 @@ fn no_damage_to_a_packet_makes_a_panic_or_a_tuple_that_the_node_would_refuse() {
             wire.mirror.apply(wire.now, [best, seen].concat()).into_iter().flat_map(|it| it.changes)
         {
             let (Change::Put(text) | Change::Drop(text)) = &change;
-            program.parse_exact(text, &roster, matches!(change, Change::Drop(_))).unwrap();
+            program
+                .parse_exact(
+                    text,
+                    &roster,
+                    if matches!(change, Change::Drop(_)) {
+                        inquest_rules::Columns::Key
+                    } else {
+                        inquest_rules::Columns::All
+                    },
+                )
+                .unwrap();
             taken += 1;
         }
     }

@@ -102,7 +102,9 @@ impl Application {
                 None
             }
             Outcome::Confirmed { time } => Some((time, self.open.remove(&id)?)),
-            Outcome::Refused(_) | Outcome::Unknown => self.open.remove(&id).and(None),
+            Outcome::Refused(_) | Outcome::Unknown | Outcome::Forgotten => {
+                self.open.remove(&id).and(None)
+            }
         }
     }
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use inquest_check::Cluster;
 use inquest_net::{Change, Refusal};
 use inquest_roster::{Position, Roster};
-use inquest_rules::{Observed, TableId, Value};
+use inquest_rules::{Columns, Observed, TableId, Value};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -230,8 +230,8 @@ fn changes(edits: &[Edit], cluster: &Cluster) -> Result<Vec<Change>, String> {
     let (program, roster) = (cluster.latest_program(), cluster.roster());
     let parsed = edits.iter().map(|edit| {
         let (text, present, tuple) = match edit {
-            Edit::Put(text) => (text, true, program.parse_exact(text, roster, false)),
-            Edit::Drop(text) => (text, false, program.parse_exact(text, roster, true)),
+            Edit::Put(text) => (text, true, program.parse_exact(text, roster, Columns::All)),
+            Edit::Drop(text) => (text, false, program.parse_exact(text, roster, Columns::Given)),
         };
         tuple.map(|tuple| Change { tuple, present }).map_err(|error| {
             let hint = error.hint.map(|hint| format!("; {hint}")).unwrap_or_default();

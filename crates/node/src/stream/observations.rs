@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use inquest_check::observed::Stamp;
 use inquest_net::Change;
 use inquest_roster::Time;
-use inquest_rules::{Observed, Value};
+use inquest_rules::{Columns, Observed, Value};
 use serde::Deserialize;
 
 use crate::board::Board;
@@ -107,7 +107,7 @@ impl Sight {
             let node = node.as_ref().map_or(Ok(board.me), |name| roster.find(name));
             let node = node.map_err(|unknown| unknown.to_string())?;
             let tuple = program
-                .parse_exact(key, roster, true)
+                .parse_exact(key, roster, Columns::Key)
                 .map_err(|it| format!("`{key}`: {}", it.message))?;
             match program.table(tuple.table()).and_then(|table| table.observed) {
                 Some(Observed::From(_)) => Ok((node, tuple.key().into())),

@@ -69,6 +69,8 @@ const PACKING_POLL_MS: u64 = 40;
 const HEAVY_WORK: usize = 1 << 19;
 /// Before such work, the node spends this long on what its peers sent meanwhile.
 const BREATH_MS: u64 = 100;
+/// The most writes that wait for a seal, as they do in a partition.
+const MAX_UNCONFIRMED_WRITES: usize = 1 << 20;
 
 /// Where a recorder keeps its log. Each call returns once the data is durable. If the disk is full,
 /// a later call gives the same block again, or a block with the same records.
@@ -188,11 +190,12 @@ pub(crate) struct Recorder {
 #[derive(Clone, Copy)]
 struct Limits {
     heavy_work: usize,
+    unconfirmed_writes: usize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { heavy_work: HEAVY_WORK }
+        Self { heavy_work: HEAVY_WORK, unconfirmed_writes: MAX_UNCONFIRMED_WRITES }
     }
 }
 

@@ -19,9 +19,6 @@ use crate::link::Strain;
 use crate::salvage::unmarked;
 use crate::{Author, Change, MAX_WRITE_TUPLES, Outcome, Output, Refusal, Step, Write};
 
-/// The most writes that wait for witnesses, as they do in a partition.
-const MAX_UNCONFIRMED_WRITES: usize = 1 << 20;
-
 #[derive(Default)]
 pub(super) struct Writes {
     /// Outcomes to give once the records are durable.
@@ -52,15 +49,11 @@ impl Recorder {
                 && !self.catch_up.is_waiting
                 && self.is_turn_for_a_write()
                 && self.scribe.owed() < MAX_TICK_RECORDS
-                && self.writes.unconfirmed.len() < MAX_UNCONFIRMED_WRITES
     }
 
     pub fn write(&mut self, now: Moment, write: Write) -> Result<(), Refusal> {
         if write.tuples.len() > MAX_WRITE_TUPLES {
             return Err(Refusal::TooLarge);
-        }
-        if self.writes.unconfirmed.len() >= MAX_UNCONFIRMED_WRITES {
-            return Err(Refusal::Busy);
         }
         self.keep_time(now);
         if let Some(awaited) = self.halted_for()
@@ -174,6 +167,19 @@ impl Recorder {
         self.scribe.run(&step, note, self.writes.spent.as_mut())
     }
 
+    /// A drop that names a value takes no other. It is refused, since that value may only have yet to come
+    /// back late. A feed says that its row is gone, whatever the node has of it.
+    fn key_to_drop(&self, tuple: &Tuple) -> Result<Tuple, Refused> {
+        let (engine, roster) = (&self.scribe.engine, self.scribe.cluster.roster());
+        let is_checked = !tuple.value().is_empty() && self.observed(tuple).is_none();
+        match is_checked.then(|| engine.get(tuple.key())).flatten() {
+            Some((_, held)) if held != *tuple => {
+                Err(Refused::OtherValue { held: engine.program().show(&held, roster) })
+            }
+            _ => Ok(tuple.key_only()),
+        }
+    }
+
     fn is_choice(&self, tuple: &Tuple) -> bool {
         self.scribe.engine.program().table(tuple.table()).is_some_and(|it| it.kind == Kind::Choice)
     }
@@ -185,6 +191,10 @@ impl Recorder {
         }
         out.append(&mut self.writes.unsynced);
         self.give_confirmations(out);
+        // In a long partition the node goes on recording, and gives up only the oldest confirmations.
+        let excess = self.writes.unconfirmed.len().saturating_sub(self.limits.unconfirmed_writes);
+        let forgotten = |(id, _)| Output::Written { id, outcome: Outcome::Forgotten };
+        out.extend(self.writes.unconfirmed.drain(..excess).map(forgotten));
         for (id, tables) in std::mem::take(&mut self.writes.watches) {
             let tuples = tables.iter().flat_map(|&table| self.start_watching(table)).collect();
             out.push(Output::Standing { id, tuples });

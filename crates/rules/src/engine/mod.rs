@@ -90,6 +90,8 @@ pub enum Refused {
          look for a rule that joins a message with tables which share no variable"
     )]
     Irretractable,
+    #[error("its key has another value, `{held}`; give only the key to drop that")]
+    OtherValue { held: String },
     #[error("earlier tuples of this write took all the work that one may; give it in another")]
     WriteSpent,
     #[error(

@@ -89,16 +89,38 @@ fn late_observations_yield_to_a_feed_that_has_vouched_since_and_otherwise_end_it
         }
         trial.recover();
 
-        let (state, program) = (trial.sealed_state(), trial.world.cluster.latest_program());
-        assert_eq!(state.contains(&trial.tuple("cached(2, 1)")), !has_vouched);
-        let lease = state.iter().find(|it| it.table() == trial.tuple("cache(0, 0, 0)").table());
-        let [Some(Value::Int(since)), Some(Value::Int(until)), _] =
-            program.values(lease.unwrap())[..]
-        else {
-            panic!("a lease has three numbers");
-        };
-        assert_eq!(since > until.max(again), !has_vouched, "{since} to {until}");
+        assert_eq!(trial.sealed_state().contains(&trial.tuple("cached(2, 1)")), !has_vouched);
+        assert_eq!(trial.has_ended_its_run_after(again), !has_vouched);
     }
+}
+
+#[test]
+fn an_accepted_loss_ends_the_run_of_a_feed() {
+    let mut trial = trial(7, 1);
+    let lease = format!("cache({0}, {0}, 1)", trial.world.now.0);
+    trial.confirm_batch(&mut Model::new(), [(lease, true), ("cached(1, 1)".into(), true)]);
+    trial.run(3_000);
+    let lost = trial.world.now.0;
+    trial.lose_the_last_block();
+    trial.run(3_000);
+    assert!(trial.has_ended_its_run_after(lost));
+}
+
+/// A choice can be logged only with its causes, and after a loss the log starts with no state.
+#[test]
+#[should_panic(expected = "a confirmed choice is gone")]
+fn known_issue_an_accepted_loss_takes_a_choice_that_has_outlived_its_causes() {
+    let mut trial = trial(7, 1);
+    let writes = [("item(1, 0)", true), ("pick(1)", true), ("item(1)", false)];
+    let writes = writes.map(|(text, present)| (text.into(), present));
+    trial.confirm_batch(&mut Model::new(), writes);
+    trial.run(3_000);
+    trial.lose_the_last_block();
+    trial.run(5_000);
+    let (choice, listed) = (trial.tuple("pick(1)"), &trial.status().conflicts.listed);
+    let stands = trial.sealed_state().contains(&choice);
+    assert!(stands || listed.iter().any(|it| it.other == Some(choice.clone())));
+    assert!(stands, "a confirmed choice is gone");
 }
 
 #[test]
@@ -237,6 +259,13 @@ impl Trial {
 
     fn status(&self) -> &Status {
         &self.world.hosts[self.owner.index()].process.as_ref().unwrap().status
+    }
+
+    fn has_ended_its_run_after(&self, time: u64) -> bool {
+        let (state, feed) = (self.sealed_state(), self.tuple("cache(0, 0, 0)").table());
+        let lease = state.iter().find(|it| it.table() == feed).unwrap();
+        let values = self.world.cluster.latest_program().values(lease);
+        matches!(values[..], [Some(Value::Int(since)), Some(Value::Int(until)), Some(Value::Int(0))] if since > until.max(time))
     }
 
     fn is_in_gap(&self) -> bool {

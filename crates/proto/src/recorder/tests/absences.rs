@@ -106,6 +106,22 @@ fn full_disks_are_waited_out_and_only_nodes_that_ran_on_reset_a_link() {
     }
 }
 
+#[test]
+fn a_node_without_seals_goes_on_recording_and_gives_up_only_its_oldest_confirmations() {
+    let (mut wire, mut out) = (converged(2, 0), Vec::new());
+    wire.confirm(0, &mut Vec::new());
+    wire.ends[0].recorder.limits.unconfirmed_writes = 3;
+    for number in 10..20 {
+        assert!(wire.ends[0].recorder.has_room());
+        wire.write(0, originations(number..number + 1), true);
+        wire.run(200);
+    }
+    wire.run(2_000);
+    assert!(wire.holds(1, &route(19)));
+    wire.confirm(0, &mut out);
+    assert_eq!(out.len(), 3);
+}
+
 /// Its block is stored as the disk has room again, and sealed while the node waits for a dead peer.
 #[test]
 fn a_write_that_waited_for_the_disk_is_logged_before_it_is_confirmed() {

@@ -5,6 +5,7 @@ mod accuser;
 mod acks;
 mod away;
 mod capacity;
+mod drops;
 mod forger;
 mod leases;
 mod links;

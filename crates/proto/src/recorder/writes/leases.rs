@@ -152,10 +152,19 @@ impl Recorder {
     /// `tuple` has changed. If it is an observation, its feed has not seen that, and must begin another run.
     pub(super) fn end_run_beside(&mut self, tuple: &Tuple) {
         if let Some(Observed::From(feed)) = self.observed(tuple) {
-            let (until, sequence) =
-                self.last_lease(feed).map_or((0, 0), |it| (it.until, it.sequence));
-            self.end_run(feed, [self.scribe.time.0.max(until) + 1, until, sequence]);
+            let until = self.last_lease(feed).map_or(0, |it| it.until);
+            self.disown_run(feed, until);
         }
+    }
+
+    /// If `tuple` is a lease from before a loss, logs it as ended, since observations may have gone. Says whether it is.
+    pub(super) fn end_lost_run(&mut self, tuple: &Tuple) -> bool {
+        self.lease(tuple).map(|it| self.disown_run(it.feed, it.until)).is_some()
+    }
+
+    /// A feed that found its own sequence would give again only the tables of its last batch.
+    fn disown_run(&mut self, feed: TableId, until: u64) {
+        self.end_run(feed, [self.scribe.time.0.max(until) + 1, until, 0]);
     }
 
     fn end_run(&mut self, feed: TableId, lease: [u64; 3]) {
@@ -165,7 +174,7 @@ impl Recorder {
         }
     }
 
-    fn observed(&self, tuple: &Tuple) -> Option<Observed> {
+    pub(super) fn observed(&self, tuple: &Tuple) -> Option<Observed> {
         self.scribe.engine.program().table(tuple.table())?.observed
     }
 

@@ -42,6 +42,10 @@ impl OwedChoices {
         (self.unread.is_some() || !self.choices.is_empty()).then_some(self.since)
     }
 
+    pub fn all(&self) -> impl ExactSizeIterator<Item = &Unchanged> {
+        self.choices.values()
+    }
+
     /// Whether the list may have had the key. Then the caller logs a write of it.
     pub fn cancel(&mut self, key: &[u8]) -> bool {
         let written = self.unread.as_mut().map(|(_, written)| written);

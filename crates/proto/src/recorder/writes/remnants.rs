@@ -41,6 +41,7 @@ impl Recorder {
         let note = note_of(operator);
         let copies_left = self.scribe.room.block_bytes() / REASONS_SHARE / bytes_of(&note);
         self.writes.remnants = Remnants { rest: VecDeque::new(), note: Some(note), copies_left };
+        given.retain(|tuple| !self.end_lost_run(tuple));
         // What allows a choice may have been changed since, and so come after it.
         loop {
             let before = given.len();

@@ -82,10 +82,17 @@ impl Recorder {
         differs
     }
 
+    /// With the choices that the rules do not allow again. Those too were confirmed, and do not stand.
     pub(crate) fn conflicts(&self) -> Conflicts {
-        let all = &self.writes.written.conflicts;
-        let listed = all.values().take(Conflicts::MAX_LISTED).map(|(it, _)| it.clone());
-        Conflicts { listed: listed.collect(), count: all.len() as u64 }
+        let (all, owed) = (&self.writes.written.conflicts, self.writes.owed.all());
+        let count = (all.len() + owed.len()) as u64;
+        let owed = owed.map(|it| Conflict {
+            kept: self.scribe.engine.get(it.tuple.key()).map(|(_, tuple)| tuple),
+            other: Some(it.tuple.clone()),
+            other_given: it.first_given.unwrap_or_default(),
+        });
+        let listed = all.values().map(|(it, _)| it.clone()).chain(owed);
+        Conflicts { listed: listed.take(Conflicts::MAX_LISTED).collect(), count }
     }
 
     /// Gives a write that no client waits for, and says whether the state lacked it. None if the
@@ -138,7 +145,8 @@ impl Recorder {
         present: bool,
         note: Option<Box<Note>>,
     ) -> Result<(), Refused> {
-        let before = self.scribe.position();
+        let key = (!present).then(|| self.key_to_drop(tuple)).transpose()?;
+        let (tuple, before) = (key.as_ref().unwrap_or(tuple), self.scribe.position());
         self.give(tuple, present, note)?;
         let was_owed = self.is_choice(tuple) && self.writes.owed.cancel(tuple.key());
         let (era, written) = (self.next_origin().era, &mut self.writes.written);
