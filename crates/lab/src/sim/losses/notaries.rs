@@ -56,7 +56,8 @@ fn a_backup_that_is_older_than_retention_costs_no_write_that_a_late_witness_has(
 fn notaries_with_damaged_journals_seal_no_height_twice() {
     let mut trial = Trial::of_plain_node(11);
     trial.confirm_writes();
-    trial.stop_all();
+    // A simulated power loss can take all that was never synced, however old, and so the count too.
+    trial.world.nodes().for_each(|node| trial.world.act(Action::Stop(node, Stop::Kill)));
     for notary in trial.notaries() {
         let folder = trial.world.host(notary).disk.folder().subfolder("notary").unwrap();
         folder.save("votes", b"damaged").unwrap();
