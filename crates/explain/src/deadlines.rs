@@ -1,17 +1,17 @@
-//! Where a trail ends at the tick of a clock, the cause is the renewal that stayed away.
+//! Where a result came with the tick of a clock, the renewals that stayed away are causes too.
 //!
-//! The renewal passes its test if the tick changes nothing with a higher number in that renewal. If it had come
-//! less than twice, the tick is a second cause. A why-not also names the last tick if that came within 250 ms of
-//! the deadline, since the clock may have been set just that once.
+//! Which input is a clock is a guess. So the tick stays a cause, and the guess only decides which comes first.
+
+mod unnoticed;
 
 use std::cmp::Reverse;
 
 use inquest_log::Record;
-use inquest_lookups::{TrailFinding, TrailQuery};
-use inquest_roster::{NodeId, Time};
+use inquest_lookups::{Overdue, Pace, RACE_MS, TrailFinding, TrailQuery};
+use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Tuple};
+use inquest_sealed::Follow;
 use inquest_sealed::answer::WaitKind;
-use inquest_sealed::{Follow, Subject};
 use itertools::Itertools;
 
 use crate::graph::Graph;
@@ -21,23 +21,22 @@ use crate::waits::Wait;
 const MAX_STEPS: usize = 6;
 
 #[derive(Default)]
-pub(crate) struct Deadlines {
-    lapses: Vec<Lapse>,
+pub(crate) struct Deadlines<'w> {
+    pub lapses: Vec<Lapse<'w>>,
     /// Each root cause that is a tick, with a lapse that its clock brought about.
     ticks: Vec<(usize, usize)>,
-    /// The root causes that were no news: those ticks, and the renewals that did come.
+    /// The renewals of others that did come, as steadily as ever.
     routine: Vec<usize>,
 }
 
-/// All are vertices.
-struct Lapse {
-    tick: usize,
-    /// The step that the renewal would have prevented.
+pub(crate) struct Lapse<'w> {
+    /// The vertex of the tick, if that is on a trail.
+    pub tick: Option<usize>,
+    /// The vertex of what the renewal would have changed.
     step: usize,
-    /// The last renewal.
-    cause: usize,
-    /// It was one of many.
-    was_routine: bool,
+    /// The vertex of the last renewal.
+    pub cause: usize,
+    pub overdue: &'w Overdue,
 }
 
 impl<'w> Graph<'w> {
@@ -46,36 +45,43 @@ impl<'w> Graph<'w> {
         for trail in self.trails.from.values().cloned().collect_vec() {
             self.find_overdue_on(&trail);
         }
-        if self.deadlines.lapses.is_empty() {
-            return;
+        self.find_unnoticed();
+        if self.is_about_an_absence() {
+            return self.nominate_lapses();
         }
-        for at in self.root_causes(&self.cause_paths()) {
+        let causes = self.deadlines.lapses.first().map(|_| self.root_causes(&self.cause_paths()));
+        for at in causes.unwrap_or_default() {
             let Some(key) = self.given_key(at) else { continue };
             let lapses = self.deadlines.lapses.iter();
-            // It set off a step of its own, which no renewal was due to prevent.
-            let is_clock = lapses.clone().any(|it| self.given_key(it.tick).as_ref() == Some(&key));
-            if is_clock
-                && lapses.clone().all(|it| it.tick != at)
-                && self.ends_a_trail_from_a_burst(at)
-            {
-                continue;
-            }
-            let ended =
-                lapses.clone().positions(|it| self.given_key(it.tick).as_ref() == Some(&key));
-            let ended = ended.collect_vec();
+            let is_clock =
+                |it: &Lapse| it.tick.and_then(|it| self.given_key(it)) == Some(key.clone());
+            let ended = lapses.clone().positions(is_clock).collect_vec();
             // A holder that comes back after its lapse is news.
             let is_like = |it: &Lapse| {
-                self.given_key(it.cause).is_some_and(|own| {
+                self.given_key(it.cause).filter(|_| it.overdue.is_likely).is_some_and(|own| {
                     own.1.table() == key.1.table()
                         && (own != key || self.place_of(at) < self.place_of(it.cause))
                 })
             };
-            let is_no_news = lapses.clone().all(|it| it.cause != at)
-                && (ended.iter().any(|&it| self.deadlines.lapses[it].was_routine)
-                    || lapses.clone().any(is_like));
-            if (is_no_news || !ended.is_empty()) && self.is_routine(at) {
+            let is_renewal = lapses.clone().all(|it| it.cause != at) && lapses.clone().any(is_like);
+            // It may have set off a step of its own, which no renewal was due to prevent.
+            let is_apart =
+                lapses.clone().all(|it| it.tick != Some(at)) && self.ends_a_trail_from_a_burst(at);
+            if !ended.is_empty() && !is_apart && self.is_routine(at) {
                 self.deadlines.ticks.extend(ended.into_iter().map(|lapse| (at, lapse)));
-                self.deadlines.routine.extend(is_no_news.then_some(at));
+            } else if is_renewal && !is_apart && self.is_steady(at) {
+                self.deadlines.routine.push(at);
+            }
+        }
+    }
+
+    /// A renewal would have prevented its step, so it has mattered if the tick that set that off has.
+    pub fn pass_lapses(&mut self) {
+        for &(at, lapse) in &self.deadlines.ticks {
+            let Lapse { tick, cause, .. } = self.deadlines.lapses[lapse];
+            let vertices = &mut self.prover.vertices;
+            if tick.into_iter().chain([at]).any(|it| vertices[it].tested) {
+                tick.into_iter().chain([cause]).for_each(|it| vertices[it].tested = true);
             }
         }
     }
@@ -107,23 +113,37 @@ impl<'w> Graph<'w> {
                 _ => None,
             }
         })?;
-        for renewal in overdue {
-            let Some(start) = self.add_behind(step, &renewal.last) else { continue };
-            self.follow_further(start);
-            let trail = &self.trails.from[&start];
-            let cause = self.direct_cause(trail).filter(|_| self.first_doubt(trail).is_none());
-            let Some(cause) = cause else { continue };
-            if self.given_key(cause) == self.given_key(tick) || !self.carries(cause, &renewal.last)
+        for overdue in overdue {
+            let Some(cause) = self.last_renewal(step, overdue) else { continue };
+            if self.given_key(cause.1) == self.given_key(tick) {
+                self.trails.replaced.push(cause.0);
+            } else if self.deadlines.lapses.iter().all(|it| (it.step, it.cause) != (step, cause.1))
             {
-                self.trails.replaced.push(start);
-            } else if self.deadlines.lapses.iter().all(|it| (it.step, it.cause) != (step, cause)) {
-                let was_routine = renewal.was_routine;
-                self.deadlines.lapses.push(Lapse { tick, step, cause, was_routine });
-                self.vertices[cause].tested = true;
-                self.wait_for_lapse(tick, step, cause);
+                self.deadlines.lapses.push(Lapse {
+                    tick: Some(tick),
+                    step,
+                    cause: cause.1,
+                    overdue,
+                });
+                if overdue.is_likely {
+                    self.wait_for_lapse(tick, step, cause.1);
+                }
             }
         }
         Some(())
+    }
+
+    /// Adds the trail of what ran out behind a vertex. Gives its start, and the input that had renewed it.
+    fn last_renewal(&mut self, under: usize, overdue: &Overdue) -> Option<(usize, usize)> {
+        let start = self.add_behind(under, &overdue.last)?;
+        self.follow_further(start);
+        let trail = &self.trails.from[&start];
+        let cause = self.direct_cause(trail).filter(|_| self.first_doubt(trail).is_none());
+        self.trails.has_more_waits |= cause.is_none() && self.question.follow() == Follow::Triggers;
+        let cause = cause?;
+        let carries = self.carries(cause, &overdue.last);
+        self.trails.replaced.extend((!carries).then_some(start));
+        carries.then_some((start, cause))
     }
 
     /// Whether a cause gave a renewal its number, and did not merely let it pass, as a new link does.
@@ -149,21 +169,35 @@ impl<'w> Graph<'w> {
 
     /// Whether a vertex is an input that has risen again and again.
     pub fn is_routine(&mut self, at: usize) -> bool {
-        let place = self.place_of(at).filter(|_| self.given_key(at).is_some());
-        let has_value = self
-            .record_at(at)
-            .and_then(|it| it.entry.event())
-            .is_some_and(|it| it.present && !it.tuple.value().is_empty());
-        let pace = place.filter(|_| has_value).and_then(|(node, position)| {
-            self.trail_query(node, TrailQuery::Pace(position), Some(at))
-        });
-        matches!(pace, Some(TrailFinding::Pace(pace)) if pace.is_routine())
+        self.pace_of(at).is_some_and(Pace::is_routine)
+    }
+
+    /// Whether it has done so with the time, as a clock does.
+    pub fn is_steady(&mut self, at: usize) -> bool {
+        self.pace_of(at).is_some_and(Pace::is_steady)
+    }
+
+    fn pace_of(&mut self, at: usize) -> Option<&'w Pace> {
+        let (node, position) = self.place_of(at).filter(|_| self.given_key(at).is_some())?;
+        self.record_at(at)?
+            .entry
+            .event()
+            .filter(|it| it.present && !it.tuple.value().is_empty())?;
+        self.pace_at(node, position, at)
+    }
+
+    pub fn pace_at(&mut self, node: NodeId, position: Position, under: usize) -> Option<&'w Pace> {
+        match self.trail_query(node, TrailQuery::Pace(position), Some(under))? {
+            TrailFinding::Pace(pace) => Some(pace),
+            _ => None,
+        }
     }
 
     /// The time from the last renewal until it ran out is that of whoever gave it.
     fn wait_for_lapse(&mut self, tick: usize, step: usize, cause: usize) -> Option<()> {
         let scope = self.question.scope;
-        let is_first = self.deadlines.lapses.iter().all(|it| it.tick != tick || it.cause == cause);
+        let is_first =
+            self.deadlines.lapses.iter().all(|it| it.tick != Some(tick) || it.cause == cause);
         (self.question.follow() == Follow::Triggers && is_first).then_some(())?;
         let [node, place] = [cause, step].map(|at| self.vertices[at].id.node());
         let (since, to) = (self.record_at(cause)?.time, self.record_at(tick)?.time);
@@ -184,36 +218,55 @@ impl<'w> Graph<'w> {
         Some(())
     }
 
-    /// Puts the last renewals in the place of the ticks among some root causes.
+    /// Puts the last renewals beside the ticks among some root causes. Of a clock's ticks, the one that passed the
+    /// deadline speaks for all. What came only after the result is then no cause of it.
     pub fn with_overdue(&self, causes: Vec<usize>) -> Vec<usize> {
         let Deadlines { lapses, ticks, routine } = &self.deadlines;
-        let overdue = |at: usize| {
+        let ended_by = |at: usize| {
             let own = ticks.iter().filter(move |it| it.0 == at).map(|it| &lapses[it.1]);
-            own.filter(|it| self.first_doubt(&[it.step, it.cause]).is_none()).map(|it| it.cause)
+            own.filter(|it| self.first_doubt(&[it.step, it.cause]).is_none())
         };
-        if causes.iter().all(|&at| overdue(at).next().is_none()) {
+        if causes.iter().all(|&at| ended_by(at).next().is_none()) {
             return causes;
         }
-        let kept = |at| (!routine.contains(&at)).then_some(at);
-        let all = causes.into_iter().flat_map(|at| overdue(at).chain(kept(at))).unique();
-        // Any ground of a block would lift it, but only this one failed.
-        let is_why_not = matches!(self.question.subject, Subject::WhyNot { .. });
-        all.sorted_by_key(|&at| is_why_not && self.ran_out(at).is_none()).collect()
+        let in_place_of = |at: usize| {
+            let (likely, others): (Vec<_>, Vec<_>) =
+                ended_by(at).partition(|it| it.overdue.is_likely);
+            let own = (likely.is_empty() || !others.is_empty()).then_some(at);
+            let first = likely.iter().map(|it| it.cause).chain(own);
+            let rest =
+                others.iter().map(|it| it.cause).chain(likely.iter().filter_map(|it| it.tick));
+            first.chain(rest).collect_vec()
+        };
+        let time = |at: usize| self.record_at(at).map(|it| it.time);
+        let end = self.root.and_then(time).map(|it| it.plus_ms(RACE_MS));
+        let all = causes.into_iter().flat_map(in_place_of).unique();
+        let is_tick = |at| lapses.iter().any(|it| it.tick == Some(at) && it.overdue.is_likely);
+        let all =
+            all.filter(|&at| !routine.contains(&at) && end.is_none_or(|it| time(at) <= Some(it)));
+        all.sorted_by_key(|&at| is_tick(at)).collect()
     }
 
     /// For a last renewal, when it ran out.
     pub fn ran_out(&self, at: usize) -> Option<Time> {
         let lapse = self.deadlines.lapses.iter().find(|it| it.cause == at)?;
-        Some(self.record_at(lapse.step)?.time)
+        let step = lapse.tick.and_then(|_| self.record_at(lapse.step));
+        Some(step.unwrap_or(&lapse.overdue.tick).time)
     }
 
-    fn given_key(&self, at: usize) -> Option<(NodeId, Tuple)> {
+    /// What the key of an input or a choice held before its record.
+    pub fn value_before(&mut self, at: usize) -> Option<&'w Tuple> {
+        let event = self.earlier(at).last()?.entry.event()?;
+        event.present.then_some(&event.tuple)
+    }
+
+    pub fn given_key(&self, at: usize) -> Option<(NodeId, Tuple)> {
         let event = self.record_at(at)?.entry.event()?;
         let is_given = matches!(event.cause, Cause::Input | Cause::Choice { .. });
         is_given.then(|| (self.vertices[at].id.node(), event.tuple.key_only()))
     }
 
-    fn record_at(&self, at: usize) -> Option<&'w Record> {
+    pub fn record_at(&self, at: usize) -> Option<&'w Record> {
         self.step_at(at).map(|step| &step.record)
     }
 }

@@ -34,7 +34,7 @@ pub(crate) struct Graph<'w> {
     /// The latest time at which a search for earlier changes stopped short of the lookback.
     pub unsearched: Option<Time>,
     pub trails: Trails<'w>,
-    pub deadlines: Deadlines,
+    pub deadlines: Deadlines<'w>,
     /// The queries that may prove notes false which have been put right.
     pub misnoted: Vec<(NodeId, LogQuery)>,
 }

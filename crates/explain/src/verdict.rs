@@ -152,6 +152,7 @@ fn build<'w>(prover: Prover<'w>, retries: &mut Retries) -> Result<Built<'w>, Vec
         graph.test_cures();
         if observed.is_none() {
             graph.run_tests();
+            graph.pass_lapses();
         }
     }
     graph.list_deferred();

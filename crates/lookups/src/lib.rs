@@ -11,9 +11,9 @@ pub use self::queries::{
     Absence, AccountQueries, Awaited, Ban, Batches, Burst, Bursts, Changed, Changes, Contest,
     Course, Differed, Difference, Dropped, FEW_VALUES, Fate, Finding, Flaw, Fold, Found, Frame,
     Hold, HoldQuery, Holding, LastChange, Left, LogQuery, LoggedObstacle, Loss, MAX_EARLIER,
-    MAX_GROUNDS, Missed, NodeNotes, Observation, ObservedQuery, Occasion, Outcome, PAUSE_MS,
-    Period, Premises, QUIET_MS, RACE_MS, Receipt, Received, Removal, ReplayQueries, SETTLED_MS,
-    SMALL_FLEET, Seen, Sent, Side, Source, Span, State, Step, Task, TrailFinding, TrailQuery,
-    Transition, Trigger, Upgrades, Way, WhyNotFinding, WhyNotQuery, WhyNotStart, Work,
+    MAX_GROUNDS, Missed, NodeNotes, Observation, ObservedQuery, Occasion, Outcome, Overdue,
+    PAUSE_MS, Pace, Period, Premises, QUIET_MS, RACE_MS, Receipt, Received, Removal, ReplayQueries,
+    SETTLED_MS, SMALL_FLEET, Seen, Sent, Side, Source, Span, State, Step, Task, TrailFinding,
+    TrailQuery, Transition, Trigger, Upgrades, Way, WhyNotFinding, WhyNotQuery, WhyNotStart, Work,
     covering_inputs, floods, is_appearance, is_better, is_exclusion, rise, seen_between, spreads,
 };

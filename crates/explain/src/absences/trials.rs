@@ -10,6 +10,7 @@ mod equated;
 mod holders;
 mod planning;
 mod ranking;
+mod renewals;
 mod selections;
 mod solved;
 mod stale;
@@ -30,7 +31,7 @@ use inquest_sealed::answer::Outcome;
 use itertools::Itertools;
 
 use self::suspects::{Part, Suspect};
-pub(super) use self::testing::Tests;
+pub(super) use self::testing::{Deadline, Tests};
 use self::values::Values;
 use super::Reason;
 use super::cures::{Goal, Leaf, Search, Way};

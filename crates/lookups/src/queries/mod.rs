@@ -62,9 +62,9 @@ pub use task::{Found, Frame, Task};
 pub(crate) use task::{Leads, Reach};
 pub use trail::{
     Awaited, Ban, Burst, Bursts, Course, Differed, Difference, FEW_VALUES, Flaw, Fold, Hold,
-    HoldQuery, MAX_EARLIER, Missed, Occasion, PAUSE_MS, Period, QUIET_MS, RACE_MS, SETTLED_MS,
-    Side, Span, TrailFinding, TrailQuery, Transition, Trigger, Upgrades, Work, is_better,
-    is_exclusion, rise,
+    HoldQuery, MAX_EARLIER, Missed, Occasion, Overdue, PAUSE_MS, Pace, Period, QUIET_MS, RACE_MS,
+    SETTLED_MS, Side, Span, TrailFinding, TrailQuery, Transition, Trigger, Upgrades, Work,
+    is_better, is_exclusion, rise,
 };
 
 /// How long after a window an appearance still counts as late.

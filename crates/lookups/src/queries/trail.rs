@@ -35,8 +35,7 @@ pub(super) use self::backlog::stalled_until;
 pub use self::bursts::{Burst, Bursts, QUIET_MS};
 pub use self::choice::{Ban, Occasion};
 pub use self::course::Course;
-pub use self::deadline::{Missed, rise};
-pub(crate) use self::deadline::{Overdue, Pace};
+pub use self::deadline::{Missed, Overdue, Pace, rise};
 pub use self::difference::{
     Differed, Difference, FEW_VALUES, Flaw, Period, RACE_MS, SETTLED_MS, Side, Transition,
 };
@@ -131,6 +130,8 @@ pub enum TrailQuery {
     Laggard(Position, Time, Awaited),
     /// The record that gave the value which a record ended.
     Gave(Position),
+    /// The renewals that had run out by this time, and that bear on some keys.
+    RanOut(Box<Pattern>, Time),
 }
 
 #[derive(Debug)]
@@ -281,6 +282,9 @@ impl TrailQuery {
             Self::Reopened(period) => TrailFinding::Reopened(silence::reopened(view, *period)?),
             &Self::Pace(at) => TrailFinding::Pace(Box::new(Pace::read(view, at)?)),
             &Self::Overdue(at, tick) => TrailFinding::Overdue(Overdue::read(view, at, tick)?),
+            Self::RanOut(keys, time) => {
+                TrailFinding::Overdue(Overdue::read_all(view, keys, *time)?)
+            }
             Self::Missed(asked) => {
                 TrailFinding::Missed(Missed::read(view, &asked.0, asked.1, asked.2)?.map(Box::new))
             }

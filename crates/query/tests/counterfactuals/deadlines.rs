@@ -98,7 +98,11 @@ fn a_lease_that_runs_out_is_blamed_on_its_silent_holder() {
         "why-not r-0 holder(db, r-1, _)",
     ];
     for answer in answers(&leases(8), &questions) {
-        assert_eq!(causes(&answer), ["r-1 want(db, 11)"], "{}", screen(&answer));
+        let causes = tested_causes(&answer);
+        assert!(causes.len() == 2 && causes[1].starts_with("r-0 clock("), "{}", screen(&answer));
+        assert_eq!(causes[0], "r-1 want(db, 11)", "{}", screen(&answer));
+        assert_ne!(causes[1], "r-0 clock(20)", "{}", screen(&answer));
+        assert_keeps_the_time(&answer);
         assert!(screen(&answer).contains("with no renewal"), "{}", screen(&answer));
         assert!(answer.waits.is_none() || waited(&answer, "r-1") >= 3_900, "{}", screen(&answer));
     }
@@ -107,7 +111,7 @@ fn a_lease_that_runs_out_is_blamed_on_its_silent_holder() {
 #[test]
 fn a_choice_that_a_deadline_allowed_leads_on_to_the_silent_holder() {
     let answer = answer(&(leases(8) + "put r-0 evict(r-1)\n"), "why r-0 evict(r-1)");
-    assert_eq!(causes(&answer), ["r-0 evict(r-1)", "r-1 want(db, 11)"]);
+    assert_eq!(causes(&answer), ["r-0 evict(r-1)", "r-1 want(db, 11)", "r-0 clock(12)"]);
 }
 
 #[test]
@@ -150,7 +154,8 @@ fn a_run_that_missed_its_slot_is_blamed_on_what_was_in_its_way_then() {
     ] {
         let questions = ["why-not r-0 start(backup, 10) --from", "why-not r-0 start(backup, 10)"];
         for answer in answers(&schedule(before, after), &questions) {
-            assert_eq!(causes(&answer), [cause], "{}", screen(&answer));
+            assert_eq!(tested_causes(&answer), [cause, "r-0 clock(15)"], "{}", screen(&answer));
+            assert_keeps_the_time(&answer);
             assert_eq!(answer.outcome, Some(Outcome::Filtered));
         }
     }
@@ -159,7 +164,7 @@ fn a_run_that_missed_its_slot_is_blamed_on_what_was_in_its_way_then() {
 #[test]
 fn a_run_that_nothing_kept_from_its_slot_was_not_chosen() {
     let answer = answer(&schedule("", ""), "why-not r-0 start(backup, 10) --from");
-    assert_eq!(causes(&answer), ["r-0 start(backup, 10)"]);
+    assert_eq!(tested_causes(&answer), ["r-0 start(backup, 10)", "r-0 clock(15)"]);
     assert_eq!(answer.outcome, Some(Outcome::NotChosen));
 }
 
@@ -168,7 +173,8 @@ fn so_is_a_derived_tuple_and_a_choice_whose_deadline_is_in_another_table() {
     let story = schedule("put r-0 start(backup, 2)", "put r-0 finished(backup, 2)");
     let questions = ["why-not r-0 on_time(backup, 10) --from", "why-not r-0 resume(backup, 10)"];
     for answer in answers(&story, &questions) {
-        assert_eq!(causes(&answer), ["r-0 start(backup, 2)"], "{}", screen(&answer));
+        let expected = ["r-0 start(backup, 2)", "r-0 clock(15)"];
+        assert_eq!(tested_causes(&answer), expected, "{}", screen(&answer));
         assert!(!screen(&answer).contains("CURE"), "{}", screen(&answer));
     }
 }
@@ -303,7 +309,7 @@ pub fn answer(story: &str, question: &str) -> Answer {
     answers(story, &[question]).remove(0)
 }
 
-fn answers(story: &str, questions: &[&str]) -> Vec<Answer> {
+pub fn answers(story: &str, questions: &[&str]) -> Vec<Answer> {
     let case = Case::parse(&format!("{story}{}", questions.join("\n")));
     let played = Played::new(&case).expect("the rules allow the story's choices");
     let answers = case.questions.iter().map(|question| played.ask(question));
@@ -317,6 +323,18 @@ pub fn causes(answer: &Answer) -> Vec<String> {
         .iter()
         .map(|id| format!("{} {}", vertex(id).node, vertex(id).tuple))
         .collect()
+}
+
+#[track_caller]
+pub fn tested_causes(answer: &Answer) -> Vec<String> {
+    assert!(answer.vertices.iter().all(|it| !it.is_untested()), "{}", screen(answer));
+    causes(answer)
+}
+
+#[track_caller]
+pub fn assert_keeps_the_time(answer: &Answer) {
+    let mut edits = answer.cure.iter().chain(answer.other_cures.iter().flatten());
+    assert!(edits.all(|it| !it.to_string().contains("clock(")), "{}", screen(answer));
 }
 
 fn waited(answer: &Answer, node: &str) -> u64 {

@@ -3,6 +3,7 @@
 
 mod caps;
 mod case;
+mod clocks;
 #[path = "../../../check/tests/lies/cores.rs"]
 mod cores;
 mod cures;

@@ -48,6 +48,19 @@ impl Program {
         self.tried.get_or_init(all).contains(&table)
     }
 
+    /// Whether one of the table's own rules tests values, and reads two numbers of which one may be the time. That one
+    /// is the same for all of the table's keys.
+    pub fn may_have_deadline(&self, table: TableId) -> bool {
+        let rules = self.table(table).into_iter().flat_map(|it| self.writers_of(it.head_space()));
+        rules.filter(|it| tests_values(it)).any(|rule| {
+            let numbered = rule.body.atoms.iter().filter(|atom| {
+                atom.terms[atom.key_columns..].iter().any(|it| it.0 == Type::Int && it.1.is_some())
+            });
+            numbered.clone().count() > 1
+                && numbered.into_iter().any(|it| it.key_slots() & rule.head.key_slots() == 0)
+        })
+    }
+
     fn tables_that(&self, test: impl Fn(&Table) -> bool) -> BTreeSet<TableId> {
         self.tables.iter().filter(|it| test(it)).map(|it| it.id).collect()
     }

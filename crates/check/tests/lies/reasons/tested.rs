@@ -239,9 +239,8 @@ fn a_change_that_forbids_a_choice_is_named_whatever_else_would_do() {
         writes.push("0 pod(new)".to_owned());
         let stage = played(1, rules, &writes.iter().map(String::as_str).collect_vec());
         let answer = stage.why_not(0, "running(new)");
-        let mut cures = [&answer.cure].into_iter().chain(&answer.other_cures);
-        let lifted = "r-0 drops cordon(c1); r-0 puts bind(new, c1)";
-        assert!(cures.any(|it| it.iter().join("; ") == lifted), "{:?}", causes(&answer));
+        let edits = answer.cure.iter().join("; ");
+        assert_eq!(edits, "r-0 drops cordon(c1); r-0 puts bind(new, c1)", "{:?}", causes(&answer));
     }
 }
 

@@ -9,12 +9,14 @@
 //! | cause | its test |
 //! |---|---|
 //! | The absence of a tuple that a condition refuses | A listed cure lets that tuple pass. |
+//! | What was in the way at a deadline | With all inputs as they were then, the rules give the tuple only without it. |
 //! | An input that is `unreachable` | The cure builds a way to it, and fails without it. |
 //! | With `--gone`, what allows a choice | The choice is a tested cause, and the rules would not allow it without this. |
 //! | With `--gone` in a large fleet, a link with a detour | The tuple stands without the detours, and goes without the link too. |
 
 mod causes;
 mod claimed;
+mod deadlines;
 mod holders;
 mod tester;
 mod vetting;
@@ -31,6 +33,7 @@ use inquest_sealed::notes::FleetNotes;
 use itertools::Itertools;
 
 use self::causes::{Cause, Thing};
+pub(crate) use self::deadlines::Deadline;
 use self::tester::Tester;
 use self::vetting::{DEPENDS_ON_ORDER, Flaw};
 use super::super::Reason;
@@ -62,6 +65,9 @@ pub(crate) struct Tests<'w> {
     pub notes: HashMap<Pattern, [Arc<FleetNotes>; 2]>,
     /// The prefixes of an address that the search has left out.
     pub idle_prefixes: Vec<Pattern>,
+    pub deadlines: Vec<Deadline>,
+    /// The causes that only a guess about clocks speaks for. One that fails its test is left out.
+    pub nominees: HashSet<usize>,
     cures: Vec<Cure>,
 }
 
@@ -96,8 +102,16 @@ impl<'w> Graph<'w> {
         self.list_deferred();
         (self.trails.limits, self.unsearched, self.has_asked_fleet) = before;
         self.note_if_cut_short();
-        let Found { causes, cures, is_whole, .. } = found.filter(|_| self.wanted.is_empty())?;
-        causes.iter().for_each(|it| self.vertices[it.at].tested |= it.has_passed);
+        let Found { mut causes, cures, is_whole, .. } = found.filter(|_| self.wanted.is_empty())?;
+        causes.iter().for_each(|it| self.vertices[it.at].tested = it.has_passed);
+        let is_left_out = |at: usize| {
+            is_whole
+                && self.why_not.tests.nominees.contains(&at)
+                && !self.prover.vertices[at].tested
+        };
+        causes.retain(|it| !is_left_out(it.at));
+        let reasons = self.why_not.reasons.iter().filter(|it| !is_left_out(it.2));
+        self.why_not.reasons = reasons.copied().collect();
         let races = cures.iter().any(|it| it.flaw == Some(Flaw::DependsOnOrder));
         self.trails.limits.extend(races.then(|| DEPENDS_ON_ORDER.to_owned()));
         self.why_not.tests.cures = cures.into_iter().filter(|it| it.flaw.is_none()).collect();
@@ -228,6 +242,7 @@ impl Tester<'_, '_> {
         if self.causes.iter().any(|it| !it.has_passed) && self.hold_back_all()? {
             self.try_likely(&suggested)?;
         }
+        self.try_at_deadlines()?;
         if self.causes.len() <= FEW_CAUSES {
             self.each(|it| it.runner.mend_at_once());
             let most_work = self.most_for_guessing();

@@ -1,7 +1,9 @@
 //! What failed to happen before a clock passed a deadline.
 //!
-//! The rules have no clocks. A *clock* is any key whose number has been rising, and a *deadline* is a
-//! condition that it crosses by rising once more.
+//! The rules have no clocks. A key whose number has been rising may be one, and a *deadline* is a condition that it
+//! crosses by rising once more. That is a guess, so what is found here only adds causes, and puts them in order.
+
+mod pace;
 
 use inquest_log::{Read, Record};
 use inquest_roster::{Position, Time};
@@ -10,35 +12,21 @@ use inquest_sealed::View;
 use inquest_sealed::view::{gallop, message_in};
 use itertools::Itertools;
 
+pub use self::pace::{Pace, rise};
 use super::RACE_MS;
 use super::what_if::{Swap, WhatIf, held_in, tuple_in};
 
-/// How many earlier records of a key are read for its pace.
-const PACE_RECORDS: usize = 8;
-/// A key that has risen so many times in a row is expected to go on.
-const ROUTINE_RISES: usize = 2;
-/// A tick that is so many times as large as any before it is a jump, and so an event of its own.
-const JUMP: u64 = 4;
 /// How many tuples of a rule are taken for clocks or renewals.
 const MAX_TRIED: usize = 16;
-
-/// How a key's number rose up to a record.
-#[derive(Debug)]
-pub struct Pace {
-    /// The record that gave the value. Later ones only renewed its causes.
-    pub given: Record,
-    /// Latest first: by how much, and after how many milliseconds.
-    rises: Vec<(u64, u64)>,
-    /// The key had no value before.
-    is_first: bool,
-}
 
 /// A tuple that would have kept a step from happening, had its number kept up with a clock.
 #[derive(Debug)]
 pub struct Overdue {
     pub last: Record,
-    /// It had been renewed again and again, so the tick was no news.
-    pub was_routine: bool,
+    /// The tick at which it ran out.
+    pub tick: Record,
+    /// All speaks for a lease and its clock, and so against a setting that was raised or a gauge that filled.
+    pub is_likely: bool,
 }
 
 /// How things stood with an absent tuple when its deadline passed.
@@ -53,49 +41,6 @@ pub struct Missed {
     pub had_stood: bool,
 }
 
-impl Pace {
-    pub(super) fn read(view: &View, position: Position) -> Read<Self> {
-        let program = view.cluster.latest_program();
-        let mut later = view.cause(position)?;
-        let (mut values, mut is_first) = (vec![later.clone()], false);
-        for _ in 0..PACE_RECORDS {
-            let Some(new) = tuple_in(&later).filter(|_| later.position >= view.floor) else {
-                break;
-            };
-            let Some(earlier) = view.standing(new.key(), later.position)? else {
-                is_first = values.len() == 1;
-                break;
-            };
-            match tuple_in(&earlier) {
-                _ if earlier.position >= later.position => break,
-                Some(old) if old == new => _ = values.pop(),
-                Some(old) if rise(program, old, new).is_some() => {}
-                _ => break,
-            }
-            values.push(earlier.clone());
-            later = earlier;
-        }
-        let rises = values.array_windows().filter_map(|[new, old]| {
-            Some((rise(program, tuple_in(old)?, tuple_in(new)?)?, new.time.ms_since(old.time)))
-        });
-        Ok(Self { rises: rises.collect(), given: values.swap_remove(0), is_first })
-    }
-
-    pub fn is_routine(&self) -> bool {
-        self.rises.len() >= ROUTINE_RISES
-    }
-
-    fn has_jumped(&self) -> bool {
-        let mut steps = self.rises.iter().map(|it| it.0);
-        steps.next().zip(steps.max()).is_none_or(|(last, usual)| last > usual.saturating_mul(JUMP))
-    }
-
-    /// Whether by some time it had waited longer than between any of its rises.
-    fn is_overdue_at(&self, time: Time) -> bool {
-        self.rises.iter().map(|it| it.1).max().is_some_and(|it| time.ms_since(self.given.time) > it)
-    }
-}
-
 impl Overdue {
     /// Those of the step at a position, if a clock's `tick` set it off.
     pub(super) fn read(view: &View, position: Position, tick: Position) -> Read<Vec<Self>> {
@@ -105,10 +50,6 @@ impl Overdue {
         else {
             return Ok(Vec::new());
         };
-        let program = view.cluster.latest_program();
-        if belongs_to(program, ticked, &program.values(&event.tuple)) {
-            return Ok(Vec::new());
-        }
         let (new, old) = match event.cause {
             Cause::Rule { ref support, replaces, .. } => {
                 (support, replaces.map(|it| view.cause(it.min(position))).transpose()?)
@@ -125,38 +66,122 @@ impl Overdue {
             let (own, others): (Vec<_>, Vec<_>) = keys.partition(|it| it.key() == ticked.key());
             beside.extend(others.into_iter().filter(|_| !own.is_empty()));
         }
-        let (before, mut found) = (old.as_ref().and_then(tuple_in), Vec::new());
+        let (before, mut kept) = (old.as_ref().and_then(tuple_in), Vec::new());
         if event.present && before == Some(&event.tuple) {
-            return Ok(found);
+            return Ok(Vec::new());
         }
         let only_moves = before.is_some() && event.present && new.contains(&tick);
         for key in beside.into_iter().unique() {
             let Some(last) = view.standing(key.key(), position)? else { continue };
-            if !would_have_kept(view, &record, before, &last, clock.rises[0].0)? {
-                continue;
-            }
-            let pace = Pace::read(view, last.position)?;
-            let is_overdue = pace.is_overdue_at(record.time);
-            // A peer's first word may be all that there is of a lease.
-            let is_first_word = pace.is_first && message_in(&last).is_some() && !only_moves;
-            let has_waited = record.time.ms_since(pace.given.time) >= RACE_MS;
-            let is_news =
-                (is_overdue || is_first_word) && (pace.is_routine() || !clock.has_jumped());
-            if has_waited && is_news {
-                found.push(Self { was_routine: pace.is_routine(), last: pace.given });
+            if would_have_kept(view, &record, before, &last, &clock)? {
+                kept.push(last);
             }
         }
-        Ok(found)
+        let thing = view.cluster.latest_program().values(&event.tuple);
+        Self::among(view, &kept, &clock, &thing, only_moves)
+    }
+
+    /// Those that had run out by some time, and so keep a match of a pattern away or hold one up.
+    pub(super) fn read_all(view: &View, pattern: &Pattern, time: Time) -> Read<Vec<Self>> {
+        let (end, program) = (view.position_after(time)?, view.program_at_time(time)?);
+        let (mut state, mut found) = (WhatIf::new(view, program, pattern.clone(), end), Vec::new());
+        for way in state.ways([])? {
+            if let [condition @ Obstacle::Condition { on, .. }] = &way.obstacles[..] {
+                found.extend(Self::behind(view, on, |swap| fails(&mut state, swap, condition))?);
+            }
+        }
+        for (_, record) in view.live(pattern, end)? {
+            let keys = tuple_in(&record).and_then(|it| program.pattern_of_key(it.key()));
+            let Some((keys, support)) = keys.zip(support_of(&record)) else { continue };
+            let mut state = WhatIf::new(view, program, keys, end);
+            let cited = support.iter().copied().filter(|&it| it < record.position).collect_vec();
+            found.extend(Self::behind(view, &cited, |swap| Ok(state.winner([swap])?.is_some()))?);
+        }
+        Ok(found.into_iter().unique_by(|it| it.last.position).collect())
+    }
+
+    /// Those among some records that a rule has `joined`, if the latest is a clock. `is_over` tells whether the time
+    /// would have run out with another value of one.
+    fn behind(
+        view: &View,
+        joined: &[Position],
+        mut is_over: impl FnMut(&Swap) -> Read<bool>,
+    ) -> Read<Vec<Self>> {
+        let program = view.cluster.latest_program();
+        let latest = joined.iter().sorted().rev().dedup().take(MAX_TRIED);
+        let mut records: Vec<_> = latest.map(|&it| view.cause(it)).try_collect()?;
+        let thing = records.iter().skip(1).filter_map(tuple_in).map(Tuple::key_only);
+        let thing = thing.flat_map(|it| program.values(&it)).collect_vec();
+        records.retain(|it| tuple_in(it).is_some_and(|it| number_in(program, it).is_some()));
+        let [clock, others @ ..] = &records[..] else { return Ok(Vec::new()) };
+        let pace = others.first().map(|_| Pace::read(view, clock.position)).transpose()?;
+        let Some(pace) = pace.filter(Pace::is_routine) else { return Ok(Vec::new()) };
+        let mut kept = Vec::new();
+        for last in others {
+            for renewed in renewals(view, last, &pace, clock.time)? {
+                if !is_over(&swap_of(last, Some(&renewed)))? {
+                    kept.push(last.clone());
+                    break;
+                }
+            }
+        }
+        let since = kept.iter().map(|it| it.position).min();
+        match since.map(|it| crossing(view, clock, it, is_over)).transpose()?.flatten() {
+            Some(tick) => {
+                Self::among(view, &kept, &Pace::read(view, tick.position)?, &thing, false)
+            }
+            None => Ok(Vec::new()),
+        }
+    }
+
+    /// Those that were due, of some records with a higher number in which the last tick of a `clock` would have done
+    /// nothing to a `thing`. That tick may have `only_moved` the thing's value.
+    fn among(
+        view: &View,
+        kept: &[Record],
+        clock: &Pace,
+        thing: &[Option<Value>],
+        only_moved: bool,
+    ) -> Read<Vec<Self>> {
+        let (program, tick) = (view.cluster.latest_program(), &clock.given);
+        let Some(ticked) = tuple_in(tick).filter(|_| clock.is_routine() && !clock.has_jumped())
+        else {
+            return Ok(Vec::new());
+        };
+        let (is_steady, is_gauge) = (clock.is_steady(), belongs_to(program, ticked, thing));
+        let mut ranked = Vec::new();
+        for last in kept {
+            let (pace, Some(held)) = (Pace::read(view, last.position)?, tuple_in(last)) else {
+                continue;
+            };
+            let (is_told, is_own) = (message_in(last).is_some(), belongs_to(program, held, thing));
+            let kept_pace = pace.has_risen_beside(view, ticked)?;
+            // An end is a number like the clock's. A duration is added to one.
+            let is_end = number_in(program, held) >= number_in(program, ticked).map(|it| it / 2);
+            let is_lease = kept_pace || is_told || is_end && (is_own || clock.tells_time());
+            let is_due = match () {
+                () if tick.time.ms_since(pace.given.time) < RACE_MS => false,
+                () if is_gauge => kept_pace && pace.is_overdue_at(tick.time),
+                () if pace.has_risen() => is_steady && is_lease || pace.is_overdue_at(tick.time),
+                // A peer's first word may be all that there is of a lease.
+                () if is_told => pace.is_first && !only_moved,
+                () => is_steady && is_lease && !only_moved,
+            };
+            let is_likely = is_steady && is_lease;
+            let overdue = is_due.then(|| Self { last: pace.given, tick: tick.clone(), is_likely });
+            ranked.push(((kept_pace, is_told, is_lease), overdue));
+        }
+        Ok(ranked.into_iter().max_set_by_key(|it| it.0).into_iter().filter_map(|it| it.1).collect())
     }
 }
 
-/// Whether a step would not have been taken if a number of `last` had risen by a `tick`, or by far more.
+/// Whether a step would not have been taken if `last` had been renewed to keep up with a `clock`.
 fn would_have_kept(
     view: &View,
     step: &Record,
     before: Option<&Tuple>,
     last: &Record,
-    tick: u64,
+    clock: &Pace,
 ) -> Read<bool> {
     let program = view.program_at(step.position)?;
     let Some((event, held)) = step.entry.event().zip(tuple_in(last)) else { return Ok(false) };
@@ -168,7 +193,7 @@ fn would_have_kept(
     let Some(keys) = keys else { return Ok(false) };
     let mut state = WhatIf::new(view, program, keys, step.position);
     let was_cited = support_of(step).is_some_and(|it| it.contains(&last.position));
-    for renewed in raised(program, held, tick) {
+    for renewed in renewals(view, last, clock, step.time)? {
         let other = Some((last.position, renewed));
         let swap = Swap { key: held.key().into(), actual: held_in(last), other };
         // The value may have the renewed number in it.
@@ -225,7 +250,9 @@ impl Missed {
             let mut reasons = Vec::new();
             for obstacle in &way.obstacles {
                 match obstacle {
-                    Obstacle::Blocked { by, .. } => reasons.push(view.cause(*by)?),
+                    Obstacle::Blocked { by, .. } => {
+                        reasons.push(first_to_block(view, &mut then, &view.cause(*by)?)?);
+                    }
                     Obstacle::Missing(lacked)
                     | Obstacle::Unmet(lacked)
                     | Obstacle::TooFew(lacked) => {
@@ -265,7 +292,7 @@ fn last_crossing(
         if tuple_in(&clock)
             .is_some_and(|it| !belongs_to(program, it, &program.pattern_values(asked)))
             && Pace::read(view, on)?.is_routine()
-            && let Some(tick) = crossing(view, &mut now, condition, &clock)?
+            && let Some(tick) = crossing(view, &clock, 0, |it| fails(&mut now, it, condition))?
             && was_deadline(view, &mut now, (condition, on), &tick)?
         {
             ticks.push((tick, way.rule));
@@ -328,31 +355,52 @@ fn changed_since(
     Ok(changed)
 }
 
-/// The tick with which a condition that fails `now` on a `clock` began to. None if it always would have.
+/// The tick of a `clock`, `since` a position, with which the time ran out. None if it always would have.
 fn crossing(
     view: &View,
-    now: &mut WhatIf,
-    condition: &Obstacle,
     clock: &Record,
+    since: Position,
+    mut is_over: impl FnMut(&Swap) -> Read<bool>,
 ) -> Read<Option<Record>> {
     let (Some(key), end) = (tuple_in(clock).map(Tuple::key), clock.position + 1) else {
         return Ok(None);
     };
-    let mut fails_with = |earlier: &Record| {
-        let other = tuple_in(earlier).map(|it| (clock.position, it.clone()));
-        let ways = now.ways([&Swap { key: key.into(), actual: held_in(clock), other }])?;
-        Ok(ways.iter().flat_map(|way| &way.obstacles).any(|it| is_alike(it, condition)))
-    };
-    let span = end.saturating_sub(view.floor);
+    let mut is_over_with = |earlier: &Record| is_over(&swap_of(clock, tuple_in(earlier)));
+    let span = end.saturating_sub(view.floor.max(since));
     let back = gallop(span, |back| {
-        view.standing(key, end - back)?.map_or(Ok(false), |it| fails_with(&it))
+        view.standing(key, end - back)?.map_or(Ok(false), |it| is_over_with(&it))
     })?;
     match view.standing(key, end - back)? {
-        Some(passing) if back < span && !fails_with(&passing)? => {
+        Some(passing) if end - back > view.floor && !is_over_with(&passing)? => {
             view.standing(key, end - back + 1)
         }
         _ => Ok(None),
     }
+}
+
+/// Whether a condition would still fail on the same records.
+fn fails(state: &mut WhatIf, swap: &Swap, condition: &Obstacle) -> Read<bool> {
+    Ok(state.ways([swap])?.iter().flat_map(|way| &way.obstacles).any(|it| is_alike(it, condition)))
+}
+
+/// Has a record give another tuple.
+fn swap_of(record: &Record, other: Option<&Tuple>) -> Swap {
+    let key = tuple_in(record).map(|it| it.key().into()).unwrap_or_default();
+    Swap { key, actual: held_in(record), other: other.map(|it| (record.position, it.clone())) }
+}
+
+/// The record from which on a key has been in the way, as `by` was `then`.
+fn first_to_block(view: &View, then: &mut WhatIf, by: &Record) -> Read<Record> {
+    let key = tuple_in(by).filter(|_| support_of(by).is_some() || message_in(by).is_some());
+    let (Some(key), end) = (key.map(Tuple::key), by.position + 1) else { return Ok(by.clone()) };
+    let is_by =
+        |it: &Obstacle| matches!(it, Obstacle::Blocked { by: at, .. } if *at == by.position);
+    let back = gallop(end.saturating_sub(view.floor), |back| {
+        let Some(earlier) = view.standing(key, end - back)? else { return Ok(false) };
+        let ways = then.ways([&swap_of(by, tuple_in(&earlier))])?;
+        Ok(ways.iter().flat_map(|way| &way.obstacles).any(is_by))
+    })?;
+    Ok(view.standing(key, end - back + 1)?.unwrap_or_else(|| by.clone()))
 }
 
 /// Whether a tuple's key names one of a thing's values. A number of the thing itself, such as its usage, is no clock.
@@ -378,30 +426,37 @@ fn support_of(record: &Record) -> Option<&[Position]> {
     }
 }
 
-/// By how much the first number that differs went up.
-pub fn rise(program: &Program, old: &Tuple, new: &Tuple) -> Option<u64> {
-    let pairs = program.values(old).into_iter().zip(program.values(new));
-    let mut numbers = pairs.filter_map(|pair| match pair {
-        (Some(Value::Int(old)), Some(Value::Int(new))) if old != new => Some(new.checked_sub(old)),
+/// The highest number in a tuple's value.
+fn number_in(program: &Program, tuple: &Tuple) -> Option<u64> {
+    let columns = program.table(tuple.table())?.columns.iter().zip(program.values(tuple));
+    let numbers = columns.filter_map(|(column, value)| match value {
+        Some(Value::Int(it)) if !column.is_key => Some(it),
         _ => None,
     });
-    numbers.next()?
+    numbers.max()
 }
 
-/// The tuples with one number of its value higher.
-fn raised(program: &Program, tuple: &Tuple, tick: u64) -> Vec<Tuple> {
-    let values = program.values(tuple).into_iter().flatten().collect_vec();
-    let numbers = values.iter().enumerate().filter_map(|(at, value)| match *value {
-        Value::Int(it) => {
-            Some((at, [it.saturating_add(tick), it.saturating_add(tick).saturating_mul(2)]))
-        }
-        _ => None,
-    });
-    let others =
-        numbers.flat_map(|(at, higher)| higher.map(|it| (at, it))).filter_map(|(at, it)| {
+/// What `last` might have been by some time, with one number of its value higher. One that has a
+/// pace of its own keeps that, and any other catches up with a `clock` or goes far beyond.
+fn renewals(view: &View, last: &Record, clock: &Pace, time: Time) -> Read<Vec<Tuple>> {
+    let (program, Some(tuple)) = (view.cluster.latest_program(), tuple_in(last)) else {
+        return Ok(Vec::new());
+    };
+    let owed = Pace::read(view, last.position)?.owed_at(time);
+    let now = tuple_in(&clock.given).and_then(|it| number_in(program, it)).unwrap_or(0);
+    let (values, mut all) = (program.values(tuple).into_iter().flatten().collect_vec(), Vec::new());
+    for (at, value) in values.iter().enumerate() {
+        let &Value::Int(number) = value else { continue };
+        let caught_up = number.saturating_add(clock.last_rise()).max(now);
+        let higher = match owed {
+            Some(owed) => vec![number.saturating_add(owed)],
+            None => vec![caught_up, caught_up.saturating_mul(2)],
+        };
+        all.extend(higher.into_iter().filter_map(|it| {
             let mut values = values.clone();
             values[at] = Value::Int(it);
-            program.tuple(tuple.table(), &values).ok()
-        });
-    others.filter(|it| it.key() == tuple.key()).collect()
+            program.tuple(tuple.table(), &values).ok().filter(|it| it.key() == tuple.key())
+        }));
+    }
+    Ok(all)
 }

@@ -1,10 +1,10 @@
-//! What failed to happen before a deadline may stand in for the clock that passed it.
+//! What failed to happen before a deadline is named beside the tick that passed it.
 
 use inquest_check::answer::{Kind, Vertex};
 use inquest_roster::Time;
 use itertools::Itertools;
 
-use super::{Cause, Hearing, Mistake, forbid, require, time};
+use super::{Cause, Hearing, Mistake, forbid, time};
 use crate::case::Verb;
 use crate::facts::{Edit, Pattern};
 use crate::past::combinations;
@@ -18,20 +18,37 @@ impl Hearing<'_> {
         let made_up = said.find(|&it| self.ticks_at(it).is_empty());
         forbid("has a deadline at which no clock ticked", made_up.map(|it| it.to_string()))?;
         // The causes of an absence must stand, so a later tick speaks for an earlier one.
+        for at in (0..self.causes.len()).filter(|_| verb == Verb::WhyNot) {
+            let tick = self.causes[at].change.filter(|&it| self.passed_a_deadline(it));
+            if let Some(tick) = tick {
+                self.causes[at].change = past.last_of(&past.changes[tick].key);
+            }
+        }
         let counts =
             |at: usize| verb != Verb::WhyNot || past.last_of(&past.changes[at].key) == Some(at);
         for cause in self.causes.extract_if(.., |it| it.vertex.ran_out.is_some()).collect_vec() {
-            let ran_out = cause.vertex.ran_out.as_deref().and_then(|it| past.last_by(time(it)));
-            let round = past.round(ran_out.expect("a tick is a change"));
+            let ran_out = time(cause.vertex.ran_out.as_deref().expect("it has run out"));
+            // A further change may have come in the millisecond in which the tick arrived.
+            let rounds =
+                [ran_out, ran_out.minus_ms(1)].into_iter().filter_map(|it| past.last_by(it));
             let is_tick = |it: usize| self.has_risen_twice(it) && self.would_matter(&cause, it + 1);
-            require(round.clone().any(is_tick), "names a renewal that was not due", cause.show())?;
+            let round = rounds.map(|it| past.round(it)).find(|it| it.clone().any(is_tick));
+            let round = round.ok_or(Mistake {
+                kind: "names a renewal that was not due",
+                detail: cause.show(),
+            })?;
+            let is_clock = |it: usize, at: usize| past.changes[it].key == past.changes[at].key;
             let span = past.episode(round.start).start.min(self.window.start)..past.end();
             for at in
                 span.clone().filter(|&it| self.has_risen_twice(it) && counts(it)).collect_vec()
             {
                 let vertex = self.answer.vertices.iter().find(|it| it.id == past.changes[at].id);
-                let is_new =
-                    !self.named().contains(&at) && (at < round.end || self.question.has_window);
+                let is_new = !self.named().contains(&at)
+                    && (at < round.end
+                        || self.question.has_window
+                            && !round
+                                .clone()
+                                .any(|it| is_clock(it, at) && self.named().contains(&it)));
                 if let Some(vertex) =
                     vertex.filter(|_| is_new && past.bears_on(at, &span, &self.question.pattern))
                 {
@@ -154,6 +171,20 @@ impl Hearing<'_> {
             })
     }
 
+    /// Whether the asked tuple went with a tick, or some tuple's time is said to have run out with it.
+    fn passed_a_deadline(&self, tick: usize) -> bool {
+        let (round, time) = (self.past.round(tick), self.past.changes[tick].time);
+        let has_ended = self.value_at(round.start).is_some() && self.value_at(round.end).is_none();
+        let mut noted = self.answer.vertices.iter().filter_map(noted_deadline);
+        self.has_risen_twice(tick) && (has_ended || noted.contains(&time))
+    }
+
+    /// Whether a tested cause has risen again and again. No cure may take such a number back.
+    pub(super) fn names_a_clock(&self) -> bool {
+        let tested = self.causes.iter().filter(|it| !it.vertex.is_untested());
+        tested.filter_map(|it| it.change).any(|it| self.has_risen_twice(it))
+    }
+
     fn has_risen_twice(&self, change: usize) -> bool {
         let changes = &self.past.changes;
         let own = changes[..=change].iter().rev().filter(|it| it.key == changes[change].key);
@@ -167,12 +198,17 @@ impl Hearing<'_> {
         let Some((&Value::Int(number), rest)) = row.split_last() else { return false };
         // Tuples that only pass the number on differ in their values, and not in their keys.
         let reach = past.reach([self.question.pattern.clone()]);
-        let counts = |key: &_| cause.vertex.is_untested() || reach.has(key);
+        // A cure is run elsewhere, and shows that its cause bears on the question.
+        let is_shown = cause.vertex.is_untested() || self.has_a_cure(cause);
+        let counts = |key: &_| is_shown || reach.has(key);
+        let choices = self.named().map(|it| &past.changes[it]).filter(|it| past.is_choice(&it.key));
+        let choices = choices.flat_map(|it| [it.done(), it.undone()]).collect_vec();
         let held = |edit: Edit| {
             let fleet = past.with(moment, [&edit]);
             (
                 past.model.results(&fleet).into_keys().filter(counts).sorted().collect_vec(),
                 self.value(&fleet),
+                choices.iter().map(|it| past.allows(&fleet, it)).collect_vec(),
             )
         };
         let renewed =

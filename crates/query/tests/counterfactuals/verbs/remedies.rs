@@ -41,10 +41,11 @@ impl Hearing<'_> {
         let is_tested = tested.clone().next().is_some();
         // What failed to happen before a deadline has a test of its own, and the past has no cure.
         let is_past = answer.cure.is_empty()
-            && answer
-                .vertices
-                .iter()
-                .any(|it| it.ran_out.is_some() || noted_deadline(it).is_some());
+            && (self.names_a_clock()
+                || answer
+                    .vertices
+                    .iter()
+                    .any(|it| it.ran_out.is_some() || noted_deadline(it).is_some()));
         require(
             answer.cure.is_empty() != is_tested || is_past,
             "has a cure or a tested cause alone",

@@ -13,7 +13,7 @@ use super::planner::{Planner, is_rival};
 use crate::graph::Graph;
 
 impl Graph<'_> {
-    /// Adds those to some `causes`. One that took something away, or forbids something, goes before the set-up.
+    /// Adds those to some `causes`. One that replaced, dropped or forbade something goes first.
     pub(in super::super::super) fn add_bars_to_choices(
         &mut self,
         root: usize,
@@ -24,19 +24,17 @@ impl Graph<'_> {
         let unsearched = self.unsearched;
         let bars = self.planner(root, Vec::new()).and_then(|mut it| it.bars_to_choices().ok());
         self.unsearched = unsearched;
-        let mut bars = bars.filter(|_| self.wanted.is_empty())?;
+        let bars = bars.filter(|_| self.wanted.is_empty())?;
         let place = |it: &Suspect| it.change.as_ref().map(|(node, it)| (*node, it.position));
-        bars.retain(|bar| causes.iter().all(|it| self.place_of(it.2) != place(bar)));
-        let is_set_up = |graph: &Self, at| {
-            let table = graph.given_keys(at).map(|it| it.1.table());
-            graph.vertices[at].before.is_none()
-                && table.is_some_and(|it| !graph.rules.is_negated(it))
-        };
-        for (bar, at) in bars.iter().zip(self.follow_paths(root, &bars)) {
-            let Some(((_, change), at)) = bar.change.as_ref().zip(at) else { continue };
-            let before = causes.iter().position(|it| !is_set_up(self, at) && is_set_up(self, it.2));
-            causes.insert(before.unwrap_or(causes.len()), (reason_of(change), None, at));
+        let forbids = |it: &Edit| self.rules.is_negated(it.key.table());
+        let deeds = bars.iter().filter(|it| it.is_upset(false) || it.edits.iter().any(forbids));
+        let deeds = deeds.map(place).collect_vec();
+        let is_new = |bar: &Suspect| causes.iter().all(|it| self.place_of(it.2) != place(bar));
+        let new = bars.into_iter().filter(is_new).collect_vec();
+        for (bar, at) in new.iter().zip(self.follow_paths(root, &new)) {
+            causes.extend(bar.change.as_ref().zip(at).map(|(it, at)| (reason_of(&it.1), None, at)));
         }
+        causes.sort_by_key(|it| !deeds.contains(&self.place_of(it.2)));
         Some(())
     }
 }

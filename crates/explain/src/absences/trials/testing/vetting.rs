@@ -1,6 +1,10 @@
 //! Whether a cure that works in a trial is one that somebody could apply.
 
-use inquest_rules::{Kind, Order, Value};
+use std::sync::Arc;
+
+use inquest_lookups::{LastChange, rise};
+use inquest_roster::NodeId;
+use inquest_rules::{Kind, Order, Program, Tuple, Value};
 use itertools::Itertools;
 
 use super::super::super::runner::{Edit, Remedy, Stop};
@@ -18,6 +22,7 @@ const FAR: u64 = 16;
 /// A cure with a flaw shows that its causes mattered, but is no advice.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Flaw {
+    TurnsClockBack,
     HugeNumber,
     DependsOnOrder,
 }
@@ -25,12 +30,13 @@ pub(super) enum Flaw {
 impl Tester<'_, '_> {
     /// Gives a cure the least numbers that will do, and returns what is still wrong with it.
     pub(super) fn vet(&mut self, cure: &mut Vec<Remedy>) -> Option<Flaw> {
-        if let Ok(Some(tight)) = self.tightened(cure) {
+        if cure.iter().any(|it| self.turns_a_clock_back(it) == Some(true)) {
+            return Some(Flaw::TurnsClockBack);
+        } else if let Ok(Some(tight)) = self.tightened(cure) {
             *cure = tight;
         }
-        let names = self.graph().cluster.latest_program();
-        let tuples = cure.iter().filter_map(|it| it.edit()?.to.as_ref());
-        if tuples.flat_map(|it| names.values(it)).flatten().any(|it| is_huge_guess(&it)) {
+        let is_huge = |(guess, _)| is_huge_guess(&Value::Int(guess));
+        if cure.iter().flat_map(|it| self.guesses_in(it)).any(is_huge) {
             return Some(Flaw::HugeNumber);
         }
         (!self.works_in_any_order(cure)).then_some(Flaw::DependsOnOrder)
@@ -44,7 +50,25 @@ impl Tester<'_, '_> {
             && self.undone_by(remedy).next().is_none()
             && names.table(key.table()).is_some_and(|it| it.kind == Kind::Input)
             && names.is_demanded(key.table())
-            && graph.subject().into_iter().any(|it| names.values(key).contains(&Some(it)))
+            && graph.names_the_subject(key)
+    }
+
+    /// Whether it drops or lowers a number that keeps rising. It may take back just the last rise, if that was out of step.
+    fn turns_a_clock_back(&mut self, remedy: &Remedy) -> Option<bool> {
+        let Remedy::Edit(Edit { node, key, to }) = remedy else { return None };
+        let (names, last) = (self.graph().cluster.latest_program(), self.last_change(*node, key)?);
+        let (now, before) = (last.now.as_ref()?, last.earlier.first()?);
+        rise(names, before.as_ref()?, now)?;
+        to.as_ref().map_or(Some(0), |to| rise(names, to, now))?;
+        let graph = self.graph_mut();
+        let pace = graph.pace_at(*node, last.position, graph.root?)?;
+        let is_clock = pace.is_routine() && (pace.tells_time() || !graph.names_the_subject(key));
+        Some(is_clock && (pace.is_steady() || to != before))
+    }
+
+    fn last_change(&mut self, node: NodeId, key: &Tuple) -> Option<Arc<LastChange>> {
+        let keys = self.graph().cluster.latest_program().pattern_of_key(key.key())?;
+        self.each(|it| it.runner.last_change(node, &keys)).into_iter().find_map(|it| Some(it?.1))
     }
 
     /// A trial that does not end speaks against the cure.
@@ -64,28 +88,14 @@ impl Tester<'_, '_> {
 
     /// Trials guess at numbers that are more than enough. None if no smaller ones give such a cure.
     fn tightened(&mut self, guessed: &[Remedy]) -> Result<Option<Vec<Remedy>>, Stop> {
+        let guesses = guessed.iter().flat_map(|it| self.guesses_in(it)).into_grouping_map().min();
         let (mut cure, names) = (guessed.to_vec(), self.graph().cluster.latest_program());
-        for (at, remedy) in guessed.iter().enumerate() {
-            let Remedy::Edit(edit @ Edit { to: Some(tuple), .. }) = remedy else { continue };
-            let standing = self.replaced_by(edit).map(|it| names.values(&it)).unwrap_or_default();
-            let mut values = names.values(tuple).into_iter().flatten().collect_vec();
-            for column in 0..values.len() {
-                let Value::Int(guess) = values[column] else { continue };
-                let least = match standing.get(column) {
-                    Some(&Some(Value::Int(it))) if guess / FAR > it && !self.undoes(remedy) => it,
-                    _ if is_huge_guess(&values[column]) => 0,
-                    _ => continue,
-                };
-                let mut with = |number| {
-                    values[column] = Value::Int(number);
-                    let to = names.tuple(tuple.table(), &values).ok();
-                    let key = to.as_ref().map_or_else(|| edit.key.clone(), |it| it.key_only());
-                    cure[at] = Remedy::Edit(Edit { node: edit.node, key, to });
-                    Ok(self.run(&cure)?.is_some_and(|it| it == cure))
-                };
-                let number = least_that_works(least, guess, &mut with)?;
-                with(number)?;
-            }
+        for (guess, least) in guesses.into_iter().sorted() {
+            // A choice may have to repeat the number of an input.
+            let with =
+                |number| cure.iter().map(|it| renumbered(names, it, guess, number)).collect_vec();
+            let works = |number| Ok(self.run(&with(number))?.is_some_and(|it| it == with(number)));
+            cure = with(least_that_works(least, guess, works)?);
         }
         if cure == guessed {
             return Ok(None);
@@ -95,11 +105,34 @@ impl Tester<'_, '_> {
         Ok((shows(&cure) == shows(guessed)).then_some(cure))
     }
 
-    /// Whether it brings back the very value that a cause replaced.
-    fn undoes(&self, remedy: &Remedy) -> bool {
-        let to = remedy.edit().and_then(|it| it.to.as_ref());
-        self.undone_by(remedy).any(|at| self.graph().vertices[self.causes[at].at].before == to)
+    /// The numbers of an edit that are far above any that its key has had, each with the one that stands.
+    fn guesses_in(&mut self, remedy: &Remedy) -> Vec<(u64, u64)> {
+        let Remedy::Edit(Edit { node, key, to: to @ Some(tuple) }) = remedy else {
+            return Vec::new();
+        };
+        let (names, last) = (self.graph().cluster.latest_program(), self.last_change(*node, key));
+        if last.as_ref().is_some_and(|it| it.earlier.contains(to)) {
+            return Vec::new();
+        }
+        let standing = last.and_then(|it| Some(names.values(it.now.as_ref()?))).unwrap_or_default();
+        let numbers = names.values(tuple).into_iter().enumerate();
+        let guesses = numbers.filter_map(|(column, value)| match (value?, standing.get(column)) {
+            (Value::Int(guess), Some(&Some(Value::Int(now)))) if guess / FAR > now => {
+                Some((guess, now))
+            }
+            (value @ Value::Int(guess), _) if is_huge_guess(&value) => Some((guess, 0)),
+            _ => None,
+        });
+        guesses.collect()
     }
+}
+
+fn renumbered(names: &Program, remedy: &Remedy, old: u64, new: u64) -> Remedy {
+    let Remedy::Edit(Edit { node, to: Some(tuple), .. }) = remedy else { return remedy.clone() };
+    let values = names.values(tuple).into_iter().flatten();
+    let values = values.map(|it| if it == Value::Int(old) { Value::Int(new) } else { it });
+    let to = names.tuple(tuple.table(), &values.collect_vec()).unwrap_or_else(|_| tuple.clone());
+    Remedy::Edit(Edit { node: *node, key: to.key_only(), to: Some(to) })
 }
 
 /// A number above `low`, and up to a `high` one that works. It doubles its steps first, since most are near `low`.
