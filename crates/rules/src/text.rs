@@ -321,7 +321,13 @@ fn value(word: Word, ty: Type, roster: &Roster) -> Result<Value, Mistake> {
                 );
             }
         },
-        _ => word.text.to_owned(),
+        None if has_paired_brackets(word.text) => word.text.to_owned(),
+        _ => {
+            let mistake = word.mistake(format!("`{}` is not one value", word.text.escape_debug()));
+            return Err(
+                mistake.hint("give each tuple by itself, and quote the whole of such a text")
+            );
+        }
     };
     let not_a = |what: &str| word.mistake(format!("`{}` is not {what}", text.escape_debug()));
     match ty {
@@ -344,6 +350,15 @@ fn value(word: Word, ty: Type, roster: &Roster) -> Result<Value, Mistake> {
             items(word, &text, "a community, such as 65000:1").map(Value::Communities)
         }
     }
+}
+
+fn has_paired_brackets(text: &str) -> bool {
+    let depth = text.chars().try_fold(0_usize, |depth, c| match c {
+        '(' => Some(depth + 1),
+        ')' => depth.checked_sub(1),
+        _ => Some(depth),
+    });
+    depth == Some(0)
 }
 
 /// The items of a list with commas, or with spaces as routers print it.

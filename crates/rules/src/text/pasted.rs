@@ -1,6 +1,6 @@
 //! Names, addresses and quoted texts as they come out of chats, tickets and routers.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use inquest_roster::{NodeId, Roster, UnknownNode};
 use ipnet::{IpNet, Ipv4Net};
@@ -92,9 +92,20 @@ pub(super) fn unknown_escape(quoted: &str) -> Option<char> {
     escaped.find(|c| !matches!(c, '\\' | '"' | '\''))
 }
 
-/// An address, perhaps with a port, brackets or an interface.
+/// An address, perhaps with a port or brackets. A link-local one may have an interface.
 pub(super) fn address(text: &str) -> Option<IpAddr> {
-    let alone = || text.trim_matches(['[', ']']).split('%').next()?.parse::<IpAddr>().ok();
+    let alone = || match text.trim_matches(['[', ']']).split_once('%') {
+        None => text.trim_matches(['[', ']']).parse::<IpAddr>().ok(),
+        Some((address, interface)) => {
+            let address = address.parse::<Ipv6Addr>().ok()?;
+            // `%2F` is a slash in a link.
+            let has_length = interface.contains(['/', '%'])
+                || interface.starts_with("2F")
+                || interface.starts_with("2f");
+            let is_scoped = address.is_unicast_link_local() || address.is_multicast();
+            (is_scoped && !has_length).then_some(address.into())
+        }
+    };
     let with_port = || text.parse::<SocketAddr>().ok().map(|socket| socket.ip());
     Some(alone().or_else(with_port)?.to_canonical())
 }
@@ -119,7 +130,9 @@ pub(super) fn prefix(text: &str) -> Option<IpNet> {
 /// Whether it is meant as a prefix or an address, even a mistyped one.
 pub(super) fn looks_like_prefix(text: &str) -> bool {
     let is_dotted = text.chars().all(|c| c.is_ascii_digit() || "./ *".contains(c));
-    prefix(text).is_some() || (is_dotted && text.contains('.')) || text.contains("::")
+    let is_escaped = text.contains("%3A%3A")
+        || text.split_once('%').is_some_and(|(start, _)| prefix(start).is_some());
+    prefix(text).is_some() || (is_dotted && text.contains('.')) || text.contains("::") || is_escaped
 }
 
 /// Zero-width spaces, byte order marks, soft hyphens and marks of direction.
@@ -180,6 +193,9 @@ mod tests {
             ("done(\"*\")", "done(\"*\")"),
             ("nightly-2", "done(nightly-2)"),
             ("link", "link(_)"),
+            ("fe80::1%eth0", "route(fe80::1)"),
+            ("done(report(v2))", "done(\"report(v2)\")"),
+            ("done('a) done(b')", "done(\"a) done(b\")"),
         ] {
             assert_eq!(read(pasted).as_deref(), Ok(clean), "{pasted}");
         }
@@ -204,6 +220,17 @@ mod tests {
             "\u{feff}é(é",
             "10.4",
             "10.4.*.*",
+            "10.4.0.0%2F16",
+            "10.4.0.0%1/16",
+            "2001:db8::%2F32",
+            "2001%3Adb8%3A%3A%2F32",
+            "fe80::%2F64",
+            "fe80::%eth0/64",
+            "done(a) done(b)",
+            "done(a))",
+            "done((a)",
+            "task(a), task(b)",
+            "done('a' 'b')",
             "10.4.0.0 0.0.255.255",
             "link(192.0.2.2)",
             "link(r-1.1)",
