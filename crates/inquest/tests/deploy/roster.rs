@@ -272,6 +272,10 @@ fn what_a_node_seals_after_its_readmission_changes_no_answer_about_its_quarantin
     let ask = |site: &Site| {
         let why_not = complete(site, &["why-not", "r-0", "route(10.4.0.0/16)", "--at", &to]);
         let changes = complete(site, &["changes", "originate", "--from", &from, "--to", &to]);
+        for from in [&from, &to] {
+            let own = ["changes", "originate", "--node", "r-1", "--from", from, "--to", &to];
+            assert_eq!(site.command(&own).output().unwrap().status.code(), Some(3), "from {from}");
+        }
         let keys = changes["keys"].as_array().unwrap().iter();
         let counts = keys.map(|it| [&it["tuple"], &it["count"]]);
         json!([why_not["outcome"], why_not["digest"], counts.collect::<Vec<_>>()])

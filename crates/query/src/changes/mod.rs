@@ -251,9 +251,24 @@ async fn members(
         return Ok((vec![node], Leavers::new(), Gaps::new()));
     }
     let answer = asker.members(seal, scope).await?;
-    let nodes =
+    let nodes: Vec<_> =
         answer.nodes.iter().filter_map(|name| question.asked_node(&cluster, name)).collect();
-    Ok((nodes, answer.leavers.into_iter().collect(), question.gaps(&cluster, answer.missing)))
+    let leavers: Leavers = answer.leavers.into_iter().collect();
+    let mut gaps = question.gaps(&cluster, answer.missing);
+    // The fleet goes on without a node that is out. A question about that node does not.
+    if let Some(node) = question.node {
+        let reason = match leavers.get(&node) {
+            Some(end) if *end < scope.to => {
+                Some(format!("the roster excludes it, and its log ends at {end}"))
+            }
+            None if nodes.is_empty() => Some("the roster does not have it at that time".to_owned()),
+            _ => None,
+        };
+        if let Some(reason) = reason {
+            gaps.entry(node).or_insert((reason, false));
+        }
+    }
+    Ok((nodes, leavers, gaps))
 }
 
 impl Asker {

@@ -1,0 +1,11 @@
+# `changes` at a quarantined node was complete
+
+**Found by** an independent test of the clients, on 0.6.0.
+
+**How it showed.** A feed kept five observations while its node was quarantined, and logged them after the readmission. `changes --node` about a window that ended in the quarantine left them out, and exited 0.
+
+**Cause.** A leaver's window ends at its exclusion, which is right for the fleet. A question that named the node took the same path.
+
+**Fix.** If the named node is not in the fleet at the window's end, and its log ends earlier, that is a gap.
+
+**Test.** The test of a readmission and past answers in `deploy/roster.rs` now asks about that node too. **Cost.** A window before the node was added is a gap as well.
