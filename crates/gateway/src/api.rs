@@ -195,8 +195,16 @@ async fn present(State(gateway): Shared, body: Body) -> Result<Vec<u8>, Problem>
     Ok(inquest_roster::encode(&gateway.present(decoded(body, "node").await?).await?))
 }
 
-async fn leads(State(gateway): Shared, body: Body) -> Result<Vec<u8>, Problem> {
-    Ok(inquest_roster::encode(&gateway.asker.leads(decoded(body, "window").await?).await))
+async fn leads(
+    State(gateway): Shared,
+    uri: axum::http::Uri,
+    body: Body,
+) -> Result<Vec<u8>, Problem> {
+    let leads = gateway.asker.leads(decoded(body, "window").await?).await;
+    Ok(match uri.query() {
+        Some("lags") => inquest_roster::encode(&(leads, leads.map(|it| it.lag_ms))),
+        _ => inquest_roster::encode(&leads),
+    })
 }
 
 async fn decoded<T: DeserializeOwned>(body: Body, what: &str) -> Result<T, Problem> {

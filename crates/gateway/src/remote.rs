@@ -195,24 +195,30 @@ impl Remote {
     /// The gateway's word for [`Asker::present`](inquest_query::Asker::present). It can only make a
     /// question later. A gateway that has no such route leaves the asker's clock to decide.
     pub(crate) async fn present(&self, node: Option<NodeId>) -> Result<Time, RemoteError> {
-        self.post_if_routed("/api/present", encode(&node)).await
+        self.post_if_routed("/api/present", encode(&node), |reply| decode(reply).ok()).await
     }
 
     /// The gateway's word for [`Asker::leads`](inquest_query::Asker::leads).
     pub(crate) async fn leads(&self, times: [Time; 2]) -> Result<[Lead; 2], RemoteError> {
-        self.post_if_routed("/api/leads", encode(&times)).await
+        let read = |reply: &[u8]| match decode::<([Lead; 2], [[u64; 2]; 2])>(reply) {
+            Ok((leads, lags)) => Some([0, 1].map(|end| Lead { lag_ms: lags[end], ..leads[end] })),
+            // Gateways up to 0.6.0 know of no lags.
+            Err(_) => decode(reply).ok(),
+        };
+        self.post_if_routed("/api/leads?lags", encode(&times), read).await
     }
 
-    async fn post_if_routed<T: Default + serde::de::DeserializeOwned>(
+    async fn post_if_routed<T: Default>(
         &self,
         path: &str,
         body: Vec<u8>,
+        read: impl FnOnce(&[u8]) -> Option<T>,
     ) -> Result<T, RemoteError> {
         match self.call(Method::POST, path, body).await {
             Err(RemoteError::Refused(problem)) if problem.cause == Cause::NotFound => {
                 Ok(T::default())
             }
-            reply => decode(&reply?).map_err(|_| self.garbled()),
+            reply => read(&reply?).ok_or_else(|| self.garbled()),
         }
     }
 
@@ -237,7 +243,7 @@ impl Remote {
         loop {
             let stage = async {
                 tokio::time::sleep(PROGRESS_EVERY).await;
-                self.post_if_routed("/api/progress", encode(question)).await
+                self.post_if_routed("/api/progress", encode(question), |it| decode(it).ok()).await
             };
             tokio::select! {
                 answer = &mut answer => return answer,

@@ -28,6 +28,10 @@ impl Source for Queued<'_> {
         self.0.present(node).await
     }
 
+    async fn date_before(&self, limit: Time) -> Option<Time> {
+        self.0.asker.date_before(limit).await
+    }
+
     async fn leads(&self, times: [Time; 2]) -> Result<[Lead; 2], Problem> {
         Ok(self.0.asker.leads(times).await)
     }

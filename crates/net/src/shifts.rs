@@ -36,7 +36,7 @@ pub enum ShiftKind {
     },
 }
 
-/// How far ahead the cluster's time was at some real time.
+/// How far ahead the cluster's time was at some real time, or how far behind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lead {
     pub ms: u64,
@@ -44,34 +44,58 @@ pub struct Lead {
     pub is_skipped: bool,
     /// The least and the most that it can be for a time that is counted back from the asker's clock.
     pub relative_ms: [u64; 2],
-    /// Whether there has been a lead at any time.
+    /// Whether there has been a lead or a lag at any time.
     pub has_led: bool,
+    /// The least and the most by which it was behind. A gateway sends this apart, to those who ask for it.
+    #[serde(skip)]
+    pub lag_ms: [u64; 2],
 }
 
 impl Shifts {
     /// Works back from a lead of `present_ms` now.
     pub fn lead_at(&self, real: Time, present_ms: i64) -> Lead {
         let is_skipped = self.shifts.iter().any(|shift| shift.skips(real));
-        let lead = |ms: i64| Lead { ms: ms.try_into().unwrap_or(0), is_skipped, ..Lead::default() };
+        let ms = self.offset_at(real, present_ms);
+        // A machine that was frozen also seems to have been behind before. So only what it has seen lost counts.
+        let earlier = self.leads_before(present_ms);
+        let earlier =
+            earlier.skip_while(|(shift, ms)| real.ms_after(shift.from).saturating_add(*ms) < 0);
+        let peak_ms = earlier.take_while(|(shift, _)| !shift.is_reboot()).map(|(_, ms)| ms).max();
+        let lag_ms = peak_ms.map_or(0, |peak_ms| peak_ms.min(0).saturating_sub(ms));
+        let [ms, lag_ms] = [ms, lag_ms].map(|ms| ms.try_into().unwrap_or(0));
+        Lead { ms, is_skipped, lag_ms: [lag_ms; 2], ..Lead::default() }
+    }
+
+    fn offset_at(&self, real: Time, present_ms: i64) -> i64 {
         let mut after_ms = present_ms;
         for shift in self.shifts.iter().rev() {
             let before_ms = shift.lead_before_ms(after_ms);
             let since_end_ms = real.ms_after(shift.until).saturating_add(after_ms) as f64;
             let since_start_ms = real.ms_after(shift.from).saturating_add(before_ms) as f64;
             if since_end_ms >= 0.0 {
-                return lead(after_ms);
+                return after_ms;
             } else if since_start_ms >= 0.0 {
                 let share = since_start_ms / (since_start_ms - since_end_ms);
                 let share = if shift.kind == ShiftKind::Slew { share } else { 0.0 };
-                return lead((before_ms as f64 + share * shift.gained_ms as f64) as i64);
+                return (before_ms as f64 + share * shift.gained_ms as f64) as i64;
             }
             after_ms = before_ms;
         }
-        lead(if self.since.ms_after(real) <= after_ms { after_ms } else { 0 })
+        if self.since.ms_after(real) <= after_ms { after_ms } else { 0 }
     }
 
     pub fn greatest_lead_ms(&self, present_ms: i64) -> i64 {
         self.leads_before(present_ms).map(|(_, lead_ms)| lead_ms).fold(present_ms, i64::max)
+    }
+
+    /// No [`Lead::lag_ms`] is greater.
+    pub fn greatest_lag_ms(&self, present_ms: i64) -> i64 {
+        let (mut lowest_ms, mut greatest_ms) = (present_ms, 0);
+        for (shift, before_ms) in self.leads_before(present_ms) {
+            lowest_ms = if shift.is_reboot() { before_ms } else { lowest_ms.min(before_ms) };
+            greatest_ms = before_ms.min(0).saturating_sub(lowest_ms).max(greatest_ms);
+        }
+        greatest_ms
     }
 
     /// The lead just before the cluster leapt over a time, if it did.
@@ -89,6 +113,10 @@ impl Shifts {
 }
 
 impl Shift {
+    fn is_reboot(&self) -> bool {
+        matches!(self.kind, ShiftKind::Reboot { .. })
+    }
+
     fn skips(&self, time: Time) -> bool {
         self.kind != ShiftKind::Slew && self.from < time && time < self.until
     }

@@ -2,15 +2,15 @@
 //!
 //! After fast clocks, dates are ahead of real time until the cluster has slewed back. A time that it
 //! leapt over can only be real time, and one that is yet to come only a date. The times in between
-//! were shown twice, first by the cluster and then by true clocks.
-
-use std::time::Duration;
+//! were shown twice, first by the cluster and then by true clocks. After slow clocks, dates are
+//! behind real time, and true clocks showed them first.
 
 use futures_util::future::try_join;
 use inquest_check::answer::Asked;
 use inquest_check::{Cluster, Scope};
+use inquest_net::Lead;
 use inquest_roster::{NodeId, Time};
-use jiff::Zoned;
+use jiff::{SignedDuration, Zoned};
 
 use crate::leads::MIN_LEAD_MS;
 use crate::when::Clock;
@@ -31,18 +31,28 @@ impl<T> Dated<T> {
     /// For what can be asked about both readings of its window at once.
     pub fn covering_both(mut self, scope: impl Fn(&mut T) -> &mut Scope) -> (T, Vec<String>) {
         if let Some(real) = self.if_real {
-            scope(&mut self.read).to = real.to;
-            self.notes.push(format!(
-                "the cluster's time was ahead then, so the window goes on to {}",
-                real.to
-            ));
+            let scope = scope(&mut self.read);
+            if real.from < scope.from {
+                scope.from = real.from;
+                self.notes.push(format!(
+                    "the cluster's time was behind then, so the window begins at {}",
+                    real.from
+                ));
+            }
+            if real.to > scope.to {
+                scope.to = real.to;
+                self.notes.push(format!(
+                    "the cluster's time was ahead then, so the window goes on to {}",
+                    real.to
+                ));
+            }
         }
         (self.read, self.notes)
     }
 }
 
 /// Reads a query whose window may end at the newest sealed instant, or at the cluster's present,
-/// which can be ahead of `now`. `about` gives the node that is asked and the window, if it has one.
+/// which can differ from `now`. `about` gives the node that is asked and the window, if it has one.
 pub async fn read_in_cluster_time<S: Source, T>(
     source: &S,
     query: &mut Query,
@@ -84,64 +94,73 @@ pub async fn read_in_cluster_time<S: Source, T>(
         leads.or_else(|error| if names_real { Err(error) } else { Ok(Default::default()) })
     };
     let (present, mut leads) = try_join(present, leads).await?;
-    let present = present.max(instant);
+    // A node or a seal may be stale, so it takes the notaries to show that this machine's clock is fast.
+    let limit = instant.minus_ms(MIN_LEAD_MS);
+    let is_doubted = typed.to == instant && present < limit;
+    let date = if is_doubted { source.date_before(limit).await } else { None };
+    let present = present.max(date.unwrap_or(instant));
     names_clock |= leads.iter().any(|lead| lead.has_led);
     if typed.to > instant && !leads[1].is_skipped && !names_real {
-        leads.iter_mut().for_each(|lead| lead.ms = 0);
+        leads.iter_mut().for_each(|lead| (lead.ms, lead.lag_ms) = (0, [0; 2]));
     }
     let is_real = leads[usize::from(typed.to != instant)].is_skipped;
     let [dated, if_real] = [false, true].map(|is_most| {
         [0, 1].map(|end| {
             let is_relative = ends[end].as_ref().is_some_and(|it| it.is_relative);
-            match clocks[end] {
-                Some(Clock::Cluster) => 0,
-                Some(Clock::Real) if is_relative => leads[end].relative_ms[1],
-                None if is_relative => leads[end].relative_ms[usize::from(is_most)],
-                None if !is_most && !is_real => 0,
-                _ => leads[end].ms,
-            }
+            let (Lead { ms, relative_ms, lag_ms, .. }, which) = (leads[end], usize::from(is_most));
+            let (lead_ms, lag_ms) = match clocks[end] {
+                Some(Clock::Cluster) => (0, 0),
+                Some(Clock::Real) if is_relative => (relative_ms[1], lag_ms[1]),
+                None if is_relative => (relative_ms[which], lag_ms[which]),
+                None if !is_most && !is_real => (0, 0),
+                _ => (ms, lag_ms[1]),
+            };
+            Time(lead_ms).ms_after(Time(lag_ms))
         })
     });
     // A source that may lie can have such times refused, but not moved.
     if S::MAY_LIE && !names_real && if_real != [0; 2] {
-        return Ok(Err(ambiguous(if_real[0].max(if_real[1]))));
+        return Ok(Err(ambiguous(if_real)));
     } else if if_real == [0; 2] {
         let read = match is_present || is_cut {
-            true => read(query, &cluster, &later(now, present)),
+            true => read(query, &cluster, &set_to(now, present)),
             false => first,
         };
         return Ok(read.map(|read| Dated { read, if_real: None, notes, names_clock }));
     }
 
-    let read_ahead = |[from_ms, to_ms]: [u64; 2]| {
-        let to = typed.to.plus_ms(to_ms).max(if is_present { present } else { Time(0) });
-        let from = start.map(|_| typed.from.plus_ms(from_ms).min(to).to_string());
+    let read_moved = |[from_ms, to_ms]: [i64; 2]| {
+        let moved = |time: Time, ms| Time(time.0.saturating_add_signed(ms));
+        let to = match is_present {
+            true if typed.to == instant => present,
+            true => typed.to.max(present),
+            false => moved(typed.to, to_ms),
+        };
+        let from = start.map(|_| moved(typed.from, from_ms).min(to).to_string());
         let moved =
             Query { at: None, around: None, from, to: Some(to.to_string()), ..query.clone() };
         read(&moved, &cluster, now)
     };
-    if let Some(lead_ms) = dated.into_iter().find(|&lead_ms| lead_ms > 0) {
-        let seconds = lead_ms / 1_000;
-        notes.push(format!(
-            "the cluster's time was {seconds} s ahead of this machine's clock then, so the dates here are later"
-        ));
+    if let Some(lead_ms) = dated.into_iter().find(|&lead_ms| lead_ms != 0) {
+        let later = if lead_ms > 0 { "later" } else { "earlier" };
+        notes.push(format!("{}, so the dates here are {later}", offset_in_words(lead_ms)));
     }
-    let other = (if_real != dated).then(|| read_ahead(if_real).ok()).flatten();
+    let other = (if_real != dated).then(|| read_moved(if_real).ok()).flatten();
     let if_real = other.and_then(|other| Some(about(&other)?.1));
-    Ok(read_ahead(dated).map(|read| Dated { read, if_real, notes, names_clock }))
+    Ok(read_moved(dated).map(|read| Dated { read, if_real, notes, names_clock }))
 }
 
 /// What `03:12` or `-5m` is counted from. If all times are the cluster's, that is its present too.
 async fn now_of<S: Source>(source: &S, query: &Query, now: &Zoned) -> Result<Zoned, S::Error> {
     let dates: Option<Vec<_>> = query.times().map(|time| When::of_the_cluster(time)).collect();
     Ok(match dates.is_some_and(|dates| dates.iter().any(|date| Time::parse(date).is_none())) {
-        true => later(now, source.horizon().await?),
+        true => set_to(now, source.horizon().await?.max(now.timestamp().into())),
         false => now.clone(),
     })
 }
 
-fn later(now: &Zoned, time: Time) -> Zoned {
-    now.saturating_add(Duration::from_millis(time.ms_since(now.timestamp().into())))
+fn set_to(now: &Zoned, time: Time) -> Zoned {
+    now.saturating_add(SignedDuration::from_millis(time.ms_after(now.timestamp().into())))
 }
 
 /// A date as a shell word that means the same date again.
@@ -165,12 +184,18 @@ pub(crate) fn is_ahead(date: &str) -> bool {
     Time::parse(date).is_some_and(|date| date.ms_since(Time::now()) >= MIN_LEAD_MS)
 }
 
-pub(crate) fn ambiguous(lead_ms: u64) -> BadQuery {
+fn offset_in_words(lead_ms: i64) -> String {
+    let (seconds, side) =
+        (lead_ms.unsigned_abs() / 1_000, if lead_ms < 0 { "behind" } else { "ahead of" });
+    format!("the cluster's time was {seconds} s {side} this machine's clock then")
+}
+
+/// Takes the lead at each end of the window.
+pub(crate) fn ambiguous([from_ms, to_ms]: [i64; 2]) -> BadQuery {
     let reason = format!(
-        "that time is ambiguous: the cluster's time was {} s ahead of this machine's clock then. \
-         End it with ` real` if it is by this clock, or with ` cluster` if an answer or the \
-         cluster's clock gave it",
-        lead_ms / 1_000
+        "that time is ambiguous: {}. End it with ` real` if it is by this clock, or with ` cluster` \
+         if an answer or the cluster's clock gave it",
+        offset_in_words(std::cmp::max_by_key(from_ms, to_ms, |ms| ms.unsigned_abs()))
     );
     BadQuery::Mistaken { reason, meant: None }
 }

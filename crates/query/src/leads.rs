@@ -1,4 +1,4 @@
-//! Asks the notaries how far the cluster's time was ahead of real time.
+//! Asks the notaries how far the cluster's time was ahead of real time, or behind it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +43,31 @@ impl Leads {
     }
 }
 
+/// A date that the cluster's time had not passed when this was called, if most notaries say that it is before
+/// `limit`. One of those is correct, so no liar can make it earlier.
+pub(crate) async fn date_before(client: &Client, limit: Time) -> Option<Time> {
+    let notaries = draw(client, client.rosters().duties().notaries().to_vec(), MAX_ASKED);
+    let calls = notaries.iter().map(|&node| client.call(node, &Request::Shifts));
+    latest_of_most(calls.collect(), limit).await
+}
+
+async fn latest_of_most(
+    mut calls: FuturesUnordered<impl Future<Output = Result<Response, CallError>>>,
+    limit: Time,
+) -> Option<Time> {
+    let (asked, deadline) = (calls.len(), Instant::now() + PATIENCE);
+    let mut dates = Vec::new();
+    while 2 * dates.len() <= asked {
+        if 2 * (dates.len() + calls.len()) <= asked {
+            return None;
+        }
+        if let Ok(Response::Shifts(shifts)) = timeout_at(deadline, calls.next()).await.ok()?? {
+            dates.extend(shifts.date.filter(|&date| date < limit));
+        }
+    }
+    dates.into_iter().max()
+}
+
 impl Poll {
     async fn take(client: &Client) -> Self {
         let notaries = client.rosters().duties().notaries().to_vec();
@@ -85,11 +110,13 @@ impl Poll {
         let leads = self.replies.iter().map(|(shifts, now)| lead_by(shifts, real, *now));
         let leads: Vec<_> = leads.collect();
         let count = |holds: fn(&Lead) -> bool| leads.iter().filter(|lead| holds(lead)).count();
-        let median_ms = |of: fn(&Lead) -> u64| {
+        let median = |of: fn(&Lead) -> u64| {
             let told = leads.iter().map(of).filter(|&ms| ms >= MIN_LEAD_MS).sorted().collect_vec();
-            let is_most = 2 * told.len() > leads.len();
-            if is_most { told[told.len() / 2].saturating_add(SLACK_MS) } else { 0 }
+            (2 * told.len() > leads.len()).then(|| told[told.len() / 2])
         };
+        let median_ms = |of| median(of).map_or(0, |ms| ms.saturating_add(SLACK_MS));
+        let lag_ms = median(|it| it.lag_ms[1]).map_or(0, |ms| ms - SLACK_MS);
+        let is_certain = 2 * count(|it| it.lag_ms[0] >= MIN_LEAD_MS) > self.asked;
         let mut relative_ms =
             [median_ms(|it| it.relative_ms[0]), median_ms(|it| it.relative_ms[1])];
         if 2 * count(|it| it.relative_ms[0] >= MIN_LEAD_MS) <= self.asked {
@@ -100,6 +127,7 @@ impl Poll {
             is_skipped: 2 * count(|it| it.is_skipped && it.ms >= MIN_LEAD_MS) > self.asked,
             relative_ms,
             has_led: 2 * count(|it| it.has_led) > leads.len(),
+            lag_ms: [if is_certain { lag_ms } else { 0 }, lag_ms],
         }
     }
 }
@@ -116,7 +144,12 @@ fn lead_by(shifts: &Shifts, real: Time, now: Time) -> Lead {
         // A slow reply makes the asker's measure too small, and never the node's.
         let is_same = behind_ms > -min_ms;
         let agreed_ms = std::cmp::min_by_key(own_ms, node_ms, |ms| ms.unsigned_abs());
-        let lead = shifts.lead_at(real, if is_same { node_ms } else { agreed_ms });
+        let present_ms = match is_same {
+            true => node_ms,
+            false if has_fallen_behind(shifts, now) => own_ms,
+            false => agreed_ms,
+        };
+        let lead = shifts.lead_at(real, present_ms);
         return Lead { relative_ms: [lead.ms; 2], has_led, ..lead };
     }
     let [by_asker, by_node] = [own_ms, node_ms].map(|ms| shifts.lead_at(real, ms).ms);
@@ -130,17 +163,26 @@ fn lead_by(shifts: &Shifts, real: Time, now: Time) -> Lead {
         is_skipped: false,
         relative_ms: [by_asker.min(if_slow), by_asker.max(if_slow)],
         has_led,
+        lag_ms: [0, shifts.lead_at(real, own_ms).lag_ms[1]],
     }
+}
+
+/// Whether the asker's clock is ahead of the node's date by just what the node has seen the dates lose.
+fn has_fallen_behind(shifts: &Shifts, now: Time) -> bool {
+    let own_ms = own_lead_ms(shifts, now);
+    let lag_ms = shifts.lead_at(now, own_ms).lag_ms[0];
+    lag_ms >= MIN_LEAD_MS && own_ms.unsigned_abs().saturating_sub(lag_ms) < MIN_LEAD_MS / 2
 }
 
 fn own_lead_ms(shifts: &Shifts, now: Time) -> i64 {
     shifts.date.map_or(shifts.lead_ms, |date| date.ms_after(now))
 }
 
-/// Whether no time has a lead by this node's word.
+/// Whether no time has a lead or a lag by this node's word.
 fn never_led(shifts: &Shifts, now: Time) -> bool {
     let present_ms = own_lead_ms(shifts, now).max(shifts.lead_ms);
-    shifts.greatest_lead_ms(present_ms) < MIN_LEAD_MS.cast_signed()
+    let lag_ms = shifts.greatest_lag_ms(own_lead_ms(shifts, now).min(shifts.lead_ms));
+    shifts.greatest_lead_ms(present_ms).max(lag_ms) < MIN_LEAD_MS.cast_signed()
 }
 
 #[cfg(test)]
@@ -171,6 +213,56 @@ mod tests {
         let certain = Lead { ms, is_skipped: true, relative_ms: [ms; 2], ..none };
         assert_eq!(poll(4, 3).lead_at(NOW), certain);
         assert_eq!(poll(7, 0).lead_at(NOW.minus_ms(11_000)), none);
+    }
+
+    /// The dates lost a minute, and may have leapt back to real time half a minute ago.
+    fn after_slow_clocks(has_caught_up: bool, wall_lag_ms: u64) -> Poll {
+        let (from, lost_ms) = (NOW.minus_ms(1_000_000), LEAD_MS.cast_signed());
+        let (until, kind) = (from.plus_ms(9 * LEAD_MS), ShiftKind::Slew);
+        let mut shifts = vec![Shift { from, until, gained_ms: -lost_ms, kind }];
+        let (until, kind) = (NOW.minus_ms(30_000), ShiftKind::Leap);
+        let leap = Shift { from: until.minus_ms(LEAD_MS), until, gained_ms: lost_ms, kind };
+        shifts.extend(has_caught_up.then_some(leap));
+        let date = if has_caught_up { NOW } else { NOW.minus_ms(LEAD_MS) };
+        let lead_ms = date.ms_after(NOW.minus_ms(wall_lag_ms));
+        let shifts = Shifts { since: Time(0), shifts, date: Some(date), lead_ms };
+        Poll { asked: 7, replies: vec![(shifts, NOW); 7], ended: Instant::now() }
+    }
+
+    #[test]
+    fn a_lag_is_known_while_clocks_are_slow_and_after() {
+        for (has_caught_up, wall_lag_ms) in
+            [(true, 0), (false, 0), (false, LEAD_MS), (false, 3_600_000)]
+        {
+            let poll = after_slow_clocks(has_caught_up, wall_lag_ms);
+            let lead = |ago_ms| poll.lead_at(NOW.minus_ms(ago_ms));
+            let lag = |ms| Lead { has_led: true, lag_ms: [ms; 2], ..Lead::default() };
+            assert_eq!(lead(200_000), lag(LEAD_MS - SLACK_MS));
+            assert_eq!(lead(700_000), lag(LEAD_MS / 2 - SLACK_MS));
+            assert_eq!(lead(2_000_000), lag(0));
+            assert_eq!(lead(0).lag_ms[1] == 0, has_caught_up);
+        }
+    }
+
+    #[test]
+    fn neither_a_frozen_fleet_nor_a_fast_asker_makes_a_lag() {
+        let (mut frozen, mut fast) = (after_slow_clocks(true, 0), poll(0, 7));
+        frozen.replies.iter_mut().for_each(|(it, _)| _ = it.shifts.remove(0));
+        fast.replies.iter_mut().for_each(|(_, now)| *now = now.plus_ms(LEAD_MS));
+        for poll in [frozen, fast] {
+            assert_eq!(poll.lead_at(NOW.minus_ms(200_000)), Lead::default());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_most_of_the_notaries_make_the_present_earlier() {
+        let latest = async |ages_ms: [u64; 4]| {
+            let reply = |ms| Shifts { date: Some(NOW.minus_ms(ms)), ..Shifts::default() };
+            let calls = ages_ms.map(|ms| std::future::ready(Ok(Response::Shifts(reply(ms)))));
+            latest_of_most(calls.into_iter().collect(), NOW.minus_ms(MIN_LEAD_MS)).await
+        };
+        assert_eq!(latest([90_000, 90_000, 0, 0]).await, None);
+        assert_eq!(latest([90_000, 0, 20_000, 20_000]).await, Some(NOW.minus_ms(20_000)));
     }
 
     /// Each reply comes after its delay in milliseconds.

@@ -31,6 +31,11 @@ pub trait Source: Sync {
         node: Option<NodeId>,
     ) -> impl Future<Output = Result<Time, Self::Error>> + Send;
 
+    /// The cluster's time, if it is shown to be before `limit`. A source that may lie cannot show that.
+    fn date_before(&self, _limit: Time) -> impl Future<Output = Option<Time>> + Send {
+        std::future::ready(None)
+    }
+
     /// See [`Asker::leads`].
     fn leads(
         &self,
@@ -104,6 +109,10 @@ impl Source for Asker {
 
     async fn present(&self, node: Option<NodeId>) -> Result<Time, AskError> {
         self.present(node).await
+    }
+
+    async fn date_before(&self, limit: Time) -> Option<Time> {
+        crate::leads::date_before(self.client(), limit).await
     }
 
     async fn leads(&self, times: [Time; 2]) -> Result<[Lead; 2], AskError> {

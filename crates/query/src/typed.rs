@@ -111,7 +111,7 @@ impl Typed {
             return Ok(());
         }
         let dated = self.question.scope;
-        Err(ambiguous(scope.from.ms_since(dated.from).max(scope.to.ms_since(dated.to))))
+        Err(ambiguous([scope.from.ms_after(dated.from), scope.to.ms_after(dated.to)]))
     }
 
     /// Refuses an event that is not a change of the tuple that was typed beside its id.

@@ -174,6 +174,13 @@ fn a_time_that_was_shown_twice_is_refused_until_it_names_its_clock() {
     );
 }
 
+#[test]
+#[ignore = "needs libfaketime, which .ci/run installs"]
+fn an_asker_with_a_fast_clock_sees_its_own_write() {
+    let site = running_with_clocks([-HOUR_S; 4]);
+    assert_get_has_a_new_write(&site, "r-0");
+}
+
 /// To the asker, the fleet might as well have booted with fast clocks.
 #[test]
 #[ignore = "needs libfaketime, which .ci/run installs"]

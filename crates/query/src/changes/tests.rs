@@ -210,13 +210,33 @@ async fn a_lead_that_few_notaries_tell_of_moves_no_relative_time() {
     let typed = Time::from(now.timestamp()).minus_ms(300_000);
     for (is_doubtful, meant) in [(false, typed.plus_ms(60_000)), (true, typed)] {
         let relative_ms = [if is_doubtful { 0 } else { 60_000 }, 60_000];
-        let lead = Lead { ms: 60_000, is_skipped: false, relative_ms, has_led: true };
+        let lead = Lead { ms: 60_000, relative_ms, has_led: true, ..Lead::default() };
         let source = Sealed(Arc::new(cluster()), lead);
         let mut query = Query { at: Some("-5m".into()), ..Query::default() };
         let about = |scope: &Scope| Some((None, *scope));
         let dated = read_in_cluster_time(&source, &mut query, &now, Query::scope, about).await;
         let dated = dated.unwrap().unwrap();
         assert_eq!((dated.read.to, dated.if_real.is_some()), (meant, is_doubtful));
+    }
+}
+
+#[tokio::test]
+async fn a_time_at_which_the_cluster_was_behind_is_moved_back_or_doubted() {
+    let now: Zoned = "2027-01-04T12:00:00Z[UTC]".parse().unwrap();
+    let typed = Time::from(now.timestamp()).minus_ms(300_000);
+    let lead = Lead { lag_ms: [60_000; 2], has_led: true, ..Lead::default() };
+    let (source, moved) = (Sealed(Arc::new(cluster()), lead), typed.minus_ms(60_000));
+    for (at, meant) in [
+        (format!("{typed} real"), (moved, None)),
+        (format!("{typed} cluster"), (typed, None)),
+        (format!("{typed}"), (typed, Some(moved))),
+        ("-5m".into(), (moved, None)),
+    ] {
+        let mut query = Query { at: Some(at), ..Query::default() };
+        let about = |scope: &Scope| Some((None, *scope));
+        let dated = read_in_cluster_time(&source, &mut query, &now, Query::scope, about).await;
+        let dated = dated.unwrap().unwrap();
+        assert_eq!((dated.read.to, dated.if_real.map(|it| it.to)), meant);
     }
 }
 
