@@ -71,6 +71,29 @@ impl IndexAudit {
         Ok(audit)
     }
 
+    /// Whether the last snapshot's run lists just what it has copies of, and nothing is wrong with the index of
+    /// any later block. Shows `each` those copies, and all records since.
+    pub fn passes_last_epoch(log: &Log, mut each: impl FnMut(&[Record]) -> Read<()>) -> Read<bool> {
+        let (head, snapshot) = (log.head(), log.snapshot_before(log.head().end)?);
+        let mut audit = Self::resume(log, snapshot.end, usize::MAX, &mut each)?;
+        if let Some(info) = snapshot.block {
+            let (block, copied) = (log.open(info.number)?, audit.index.flattened());
+            if check_rows(copied.iter(), &block, |row| row.live)?.is_some() {
+                return Ok(false);
+            }
+        }
+        // A node that starts may lack the empty blocks before the first record.
+        let mut next = snapshot.end;
+        while next < head.end {
+            let block = log.open(log.block_at(next)?.number)?;
+            if audit.check(&block, &mut each)? != Findings::default() {
+                return Ok(false);
+            }
+            next = block.info.positions.end;
+        }
+        Ok(true)
+    }
+
     /// Bytes of memory.
     pub fn weight(&self) -> usize {
         self.index.weight() + self.index.recent.weight()
@@ -202,10 +225,19 @@ fn check_digest<'a>(
     expected: impl Iterator<Item = Row<'a>>,
     block: &Opened,
 ) -> Read<Option<Discrepancy>> {
+    check_rows(expected, block, |_| true)
+}
+
+/// The same for those of the digest's rows that `count`.
+fn check_rows<'a>(
+    expected: impl Iterator<Item = Row<'a>>,
+    block: &Opened,
+    count: impl Fn(&Row) -> bool,
+) -> Read<Option<Discrepancy>> {
     let (mut expected, mut wrong, mask) = (expected, None, mask(block, Part::Digest));
     block.run(Part::Digest, |rows, _| {
         wrong = wrong.take().or_else(|| {
-            rows.iter().find_map(|found| match expected.next() {
+            rows.iter().filter(&count).find_map(|found| match expected.next() {
                 Some(row) if same(row.key, found.key) => {
                     if (row.position, row.live) != (found.position, found.live) {
                         return Some(Discrepancy { found: Some(found.position), ..hidden(row) });

@@ -178,6 +178,11 @@ impl Packer {
         self.notes.plan = plan;
     }
 
+    /// Begins a new chain of notes, from what stands in the index. Call it between blocks.
+    pub fn disown_notes(&mut self) {
+        self.notes.disown();
+    }
+
     /// What a snapshot takes without its tombstones, if the last block had one or tried one.
     pub fn snapshot_bytes(&self) -> Option<usize> {
         self.loads.live

@@ -139,6 +139,10 @@ impl Cluster {
         self.programs.get(version as usize)
     }
 
+    pub fn has_same_rules(&self, one: u32, other: u32) -> bool {
+        self.program(one).zip(self.program(other)).is_some_and(|(a, b)| Arc::ptr_eq(a, b))
+    }
+
     pub fn rules(&self, version: u32) -> Option<(&Program, Timing)> {
         Some((self.program(version)?, self.rosters.version(version)?.timing))
     }

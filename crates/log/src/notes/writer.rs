@@ -107,6 +107,11 @@ impl Writer {
         self.last.as_ref().map(|page| page.reference())
     }
 
+    /// Goes on as if the notes so far could not be read.
+    pub fn disown(&mut self) {
+        (self.last, self.state, self.sizes) = Default::default();
+    }
+
     /// Takes a record since the last snapshot, of a block that is already closed.
     #[inline]
     pub fn recall(&mut self, record: &Record) {

@@ -160,7 +160,7 @@ impl Links {
     }
 }
 
-fn a_belief(engine: &mut Engine, peer: NodeId) -> Option<Key> {
+pub(super) fn a_belief(engine: &mut Engine, peer: NodeId) -> Option<Key> {
     let program = engine.program().clone();
     let mut messages = program.tables().iter().filter(|table| table.kind == Kind::Message);
     messages.find_map(|table| {

@@ -4,6 +4,7 @@
 //! will test it, so a mistake here can miss a lie but cannot accuse a correct node.
 
 mod diagnose;
+pub(crate) mod inheritance;
 mod links;
 mod replay;
 
@@ -34,6 +35,8 @@ pub struct Auditor {
     /// The offences that were proven under `key`.
     proven: BTreeSet<&'static str>,
     key: Option<PublicKey>,
+    /// That of the last head.
+    roster_version: u32,
     unexplained: u64,
     max_bytes: usize,
     is_outgrown: bool,
@@ -48,6 +51,7 @@ impl Auditor {
             replay: None,
             proven: BTreeSet::new(),
             key: None,
+            roster_version: u32::MAX,
             unexplained: 0,
             max_bytes: usize::MAX,
             is_outgrown: false,
@@ -102,6 +106,11 @@ impl Auditor {
         let key = roster.and_then(|roster| Some(roster.member(self.owner)?.key));
         if std::mem::replace(&mut self.key, key) != key {
             self.proven.clear();
+        }
+        let earlier = std::mem::replace(&mut self.roster_version, head.roster_version);
+        if cluster.rosters().readmits(self.owner, earlier, head.roster_version) {
+            // The new machine goes on from the last snapshot, which may differ from the records before it.
+            self.forget();
         }
         let number = block.info.number;
         let resumes = self.replay.as_ref().and_then(|(_, after)| {

@@ -27,6 +27,8 @@ pub(super) struct Replay {
 /// Takes records one at a time, so that no block or step is too long for it.
 struct Steps {
     engine: Engine,
+    /// That of the last block.
+    roster_version: u32,
     links: Links,
     max_bytes: usize,
     /// The flush before the current step, if it is in this block.
@@ -57,9 +59,10 @@ impl Replay {
     /// The engine and the index may each take `max_bytes`.
     pub fn before(view: &View, block: &BlockInfo, max_bytes: usize) -> Read<Self> {
         let earlier = view.log.block(block.number.saturating_sub(1));
-        let program = program(view, earlier.as_ref().unwrap_or(block).roster_version)?;
+        let roster_version = earlier.as_ref().unwrap_or(block).roster_version;
         let mut steps = Steps {
-            engine: Engine::new(program, view.node()),
+            engine: Engine::new(program(view, roster_version)?, view.node()),
+            roster_version,
             links: Links::default(),
             max_bytes,
             last_flush: None,
@@ -102,6 +105,7 @@ impl Replay {
             steps.take(records, info, &program, prover)
         })?;
         steps.end_step(prover)?;
+        steps.roster_version = info.roster_version;
         steps.links.end_block(prover);
         if let Some(probe) = flaw {
             prover.try_claims([Claim::Malformed(Lookup::Page(probe))]);
@@ -152,16 +156,21 @@ impl Steps {
         program: &Arc<Program>,
         prover: &mut Prover,
     ) -> Read<()> {
+        let is_idle_upgrade = self.open.is_none()
+            && logs_idle_upgrade(records)
+            && prover.view.cluster.has_same_rules(self.roster_version, info.roster_version);
         for records in records.chunks(2 * PREFETCHED_KEYS) {
             let openers = records.iter().filter(|record| record.entry.opens_step());
             self.engine.expect(openers.filter_map(|record| Some(&record.entry.event()?.tuple)));
             for record in records {
-                if self.open.is_none() && !matches!(record.entry, Entry::Upgrade { .. }) {
+                let is_idle = is_idle_upgrade && self.open.is_none();
+                if is_idle || self.open.is_none() && !matches!(record.entry, Entry::Upgrade { .. })
+                {
                     self.adopt_program(program);
                 }
                 if self.open.is_none() || record.entry.opens_step() {
                     self.end_step(prover)?;
-                    self.start_step(record, info, program, prover)?;
+                    self.start_step(record, info, (!is_idle).then_some(program), prover)?;
                 }
                 self.compare(record, prover);
             }
@@ -172,11 +181,12 @@ impl Steps {
         self.check_weight()
     }
 
+    /// Without a `program`, the engine has nothing to do.
     fn start_step(
         &mut self,
         opener: &Record,
         info: &BlockInfo,
-        program: &Arc<Program>,
+        program: Option<&Arc<Program>>,
         prover: &mut Prover,
     ) -> Read<()> {
         let (at, time) = (opener.position, opener.time);
@@ -202,7 +212,9 @@ impl Steps {
         out.clear();
         let pending = engine.pending();
         engine.limit(Budget::of(self.max_bytes));
-        opener.entry.run(engine, (prover.view.node(), program), at, out);
+        if let Some(program) = program {
+            opener.entry.run(engine, (prover.view.node(), program), at, out);
+        }
         // The engine logs an invalid message too, without effects.
         if let (1, Some(event)) = (out.len(), opener.entry.event())
             && matches!(event.cause, Cause::Receive { .. })
@@ -322,6 +334,14 @@ impl Steps {
         self.is_astray = false;
         Ok(())
     }
+}
+
+/// Whether a block begins with an upgrade and a flush, neither of which has an effect. If the rules are the
+/// same, evaluating every key would then leave a true state as it is.
+fn logs_idle_upgrade(first: &[Record]) -> bool {
+    let [upgrade, flush, rest @ ..] = first else { return false };
+    matches!((&upgrade.entry, &flush.entry), (Entry::Upgrade { .. }, Entry::Flush))
+        && rest.first().is_none_or(|next| next.entry.opens_step())
 }
 
 fn is_message(program: &Program, Event { tuple, present, .. }: &Event) -> bool {

@@ -466,19 +466,27 @@ impl Recorder {
     fn follow_roster(&mut self, now: Moment, storage: &mut dyn Storage) -> io::Result<()> {
         if self.scribe.version != self.scribe.cluster.roster().version {
             self.close(now, storage)?;
-            self.upgrade();
+            self.upgrade(now);
         }
         Ok(())
     }
 
     /// Moves a log whose block has just closed to the latest roster.
-    fn upgrade(&mut self) {
+    fn upgrade(&mut self, now: Moment) {
         let cluster = self.scribe.cluster.clone();
         let roster_version = cluster.roster().version;
-        self.scribe.version = roster_version;
+        let earlier = std::mem::replace(&mut self.scribe.version, roster_version);
         self.scribe.date(self.scribe.time);
         self.scribe.append(Entry::Upgrade { roster_version });
-        self.scribe.apply(&Step::Upgrade(cluster.latest_program()));
+        // The machine before a readmitted one may have left tuples that the rules do not give.
+        if cluster.has_same_rules(earlier, roster_version)
+            && !cluster.rosters().readmits(self.scribe.signer.node, earlier, roster_version)
+        {
+            // A replay may evaluate every key. Until a flush, it would blame the upgrade for any send.
+            self.flush(now, true);
+        } else {
+            self.scribe.apply(&Step::Upgrade(cluster.latest_program()));
+        }
         self.scribe.has_unfit_rules = self.scribe.is_overrun;
         let excluded = self.links.keys().filter(|&&peer| !cluster.roster().is_active(peer));
         for peer in excluded.copied().collect::<Vec<_>>() {

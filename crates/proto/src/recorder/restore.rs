@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::replace;
 use std::sync::mpsc::{Receiver, channel};
 
-use inquest_check::LostSpan;
+use inquest_check::{LostSpan, View};
 use inquest_log::{Absence, Absences, Entry, Head, Log, Packer, Read, Record, Unchanged, Unread};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Engine, PREFETCHED_KEYS, Tuple};
@@ -15,6 +15,7 @@ use super::resume::RecentPast;
 use super::scribe::LogWriter;
 use super::writes::given;
 use super::{CatchUp, Identity, Limits, Link, Moment, Recorder, TickLimit, Writes};
+use crate::auditor::inheritance;
 use crate::link::Sender;
 use crate::{Author, Counters};
 
@@ -59,8 +60,9 @@ impl Recorder {
     /// it too. But a choice outlives its causes, and cannot be logged again without them, so a node that
     /// has one keeps its state. So does one whose inputs do not fit in one block.
     pub fn restore(identity: Identity, past: Past, now: Moment) -> Read<(Self, Option<LostSpan>)> {
+        let (past, is_false) = past.vetted(&identity)?;
         let intact = match &past {
-            Past::Cut { log, journal, .. } => Some((*log, journal.clone())),
+            Past::Cut { log, journal, .. } if !is_false => Some((*log, journal.clone())),
             _ => None,
         };
         let span = |from, head: &Head| LostSpan { from, until: now.clock.max(head.closed) };
@@ -105,7 +107,10 @@ impl Recorder {
             Past::Kept { log, .. } if log.head().blocks == 0 => Packer::new(),
             Past::Kept { log, .. } | Past::Cut { log, .. } => {
                 let mut relay = Relay::new(state, identity.tuning.aside);
-                let packer = Packer::resume_with(log, |record| relay.push(record))?;
+                let mut packer = Packer::resume_with(log, |record| relay.push(record))?;
+                if is_inherited(log, &identity)? {
+                    packer.disown_notes();
+                }
                 assert_eq!(packer.head(), *log.head(), "the packer goes on from the stored head");
                 state = relay.finish().ok_or(Unread::Malformed("the log cannot be replayed"))?;
                 packer
@@ -200,6 +205,29 @@ impl Recorder {
     }
 }
 
+impl Past<'_> {
+    /// Says whether the node is readmitted to a false state. It then goes on from its inputs alone.
+    fn vetted(self, identity: &Identity) -> Read<(Self, bool)> {
+        let (Self::Kept { log, .. } | Self::Cut { log, .. }) = self else {
+            return Ok((self, false));
+        };
+        if !is_inherited(log, identity)? {
+            return Ok((self, false));
+        }
+        let head = identity.signer.sign(*log.head());
+        let Some(flaw) = inheritance::flaw(&View::new(&identity.cluster, &head, log.pages))? else {
+            return Ok((self, false));
+        };
+        let why = format!("the log was false at the quarantine: {flaw}");
+        tracing::warn!("the node starts from its inputs, since {why}");
+        let operator = Author { who: "readmission".into(), why };
+        Ok(match self {
+            Self::Kept { log, journal } => (Self::Cut { log, journal, operator }, true),
+            cut => (cut, true),
+        })
+    }
+}
+
 impl State {
     fn empty(identity: &Identity, version: u32) -> Read<Self> {
         let program = identity.cluster.program(version);
@@ -280,4 +308,11 @@ fn version_after(log: &Log, journal: &[Record]) -> Read<u32> {
         Some(Entry::Upgrade { roster_version }) => Ok(*roster_version),
         _ => Ok(log.block(log.head().blocks - 1)?.roster_version),
     }
+}
+
+/// Whether the node has been quarantined since the log's last block, so that a liar may have written that.
+fn is_inherited(log: &Log, Identity { cluster, signer, .. }: &Identity) -> Read<bool> {
+    let latest = cluster.roster().version;
+    Ok(log.head().end > 0
+        && cluster.rosters().readmits(signer.node, version_after(log, &[])?, latest))
 }

@@ -28,6 +28,12 @@ impl Rosters {
         self.version(version).is_some_and(|it| !it.is_active(node))
     }
 
+    /// Whether the node, which a log or head has under `earlier`, has been out and is back by `later`.
+    pub fn readmits(&self, node: NodeId, earlier: u32, later: u32) -> bool {
+        self.version(later).is_some_and(|it| it.is_active(node))
+            && (earlier..later).any(|version| self.excludes(node, version))
+    }
+
     /// Whether there is such a version, and neither it nor a later one has the node as active.
     pub fn is_excluded_since(&self, node: NodeId, version: u32) -> bool {
         let mut since = self.versions.iter().skip(version as usize).peekable();

@@ -7,6 +7,7 @@ use inquest_roster::Position;
 use super::fault::{Finding, Found};
 use super::words::{self, Words};
 use crate::View;
+use crate::view::gallop;
 
 pub(super) fn malformed(flaw: &str) -> Finding {
     let statements = ["its signed head commits to these pages".into(), format!("in them, {flaw}")];
@@ -23,13 +24,18 @@ pub(super) fn unindexed(view: &View, position: Position, before: Position) -> Fo
         return Ok(None);
     }
     let own = Version { key: key.clone(), position, live };
-    let last = view.log.last_change(&key, before, position)?;
-    let found = view.log.version(&key, before)?;
-    let agrees = last.as_ref().is_some_and(|last| last.position > position || *last == own)
-        && found == last.filter(|last| last.live)
-        && view.log.last_in(&key, position..position + 1)? == Some(own)
-        && view.log.last_in(&key, position..before)?.is_some();
-    Ok((!agrees).then(|| {
+    let look_up = |before| {
+        let last = view.log.last_change(&key, before, position)?;
+        let found = view.log.version(&key, before)?;
+        let agrees = last.as_ref().is_some_and(|last| last.position > position || *last == own)
+            && found == last.filter(|last| last.live)
+            && view.log.last_in(&key, position..position + 1)?.as_ref() == Some(&own)
+            && view.log.last_in(&key, position..before)?.is_some();
+        Read::Ok((agrees, found))
+    };
+    let (agrees, found) = look_up(before)?;
+    let is_own = !agrees && !is_inherited(view, position, before, |then| Ok(!look_up(then)?.0))?;
+    Ok(is_own.then(|| {
         let words = Words::new(view.cluster);
         let found = words::positions(found.map(|found| found.position).as_slice());
         let lookup = format!(
@@ -95,7 +101,9 @@ fn false_entry(view: &View, entry: &Version, before: Position) -> Read<Option<St
             && one.entry.event() == other.entry.event()
             && (one.entry.event().is_some() || one.entry == other.entry)
     };
-    Ok((!same(&copy, &original)).then(|| {
+    let was_so = |then| Ok(same(&view.log.standing(entry.position, then)?, &copy));
+    let is_own = !same(&copy, &original) && !is_inherited(view, entry.position, before, was_so)?;
+    Ok(is_own.then(|| {
         format!("in its snapshot, {}; in its log, {}", words.record(&copy), words.record(&original))
     }))
 }
@@ -129,4 +137,23 @@ pub(super) fn lost(view: &View, position: Position) -> Found {
 fn lost_since(view: &View, position: Position, before: Position) -> Read<bool> {
     let origin = view.log.block_at(before - 1)?.origin;
     Ok(origin > position && view.log.record(origin)?.entry == Entry::Lost)
+}
+
+/// Whether the node was readmitted between `position` and `before`, and the log `was_false` already where it
+/// was taken over. The claim then holds there, against the machine that lied.
+fn is_inherited(
+    view: &View,
+    position: Position,
+    before: Position,
+    was_false: impl Fn(Position) -> Read<bool>,
+) -> Read<bool> {
+    let (first, last) = (view.log.block_at(position)?, view.log.block_at(before - 1)?);
+    let is_earlier =
+        |version| view.cluster.rosters().readmits(view.node(), version, last.roster_version);
+    if !is_earlier(first.roster_version) {
+        return Ok(false);
+    }
+    let is_before = |offset| Ok(is_earlier(view.log.block(first.number + offset)?.roster_version));
+    let taken_over = first.number + gallop(last.number - first.number, is_before)?;
+    was_false(view.log.block(taken_over - 1)?.positions.end)
 }

@@ -12,6 +12,7 @@ mod links;
 mod mid_tick;
 mod overload;
 mod padding;
+mod readmission;
 mod restarts;
 mod runaway;
 mod saved_renewals;

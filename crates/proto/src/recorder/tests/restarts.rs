@@ -177,3 +177,55 @@ fn a_loss_is_admitted_in_the_seal_whether_or_not_the_log_has_records() {
         assert_eq!(wire.losses_to_admit(0), spans);
     }
 }
+
+#[test]
+fn a_roster_version_with_the_same_rules_evaluates_nothing() {
+    let rules = inquest_rules::ROUTING.to_owned()
+        + "input bogon(range: prefix).\ninput heard(p: prefix).\nderived suspect(p: prefix).\n\
+           rule screen: suspect(P) :- heard(P), bogon(Range), P in Range.\n";
+    let mut wire = Wire::with_rules(2, 0, &rules);
+    wire.run(100);
+    // No one step can compare each prefix with each range.
+    wire.state_bytes = 4 << 20;
+    wire.restart(0);
+    let prefixes = |table: &'static str, first: u32| {
+        (0..1_500).map(move |it| format!("{table}({first}.{}.{}.0/24)", it >> 8, it & 255))
+    };
+    for tuple in prefixes("bogon", 100).chain(prefixes("heard", 11)) {
+        wire.put(0, &tuple);
+    }
+    wire.run(1_500);
+    assert_eq!(wire.ends[0].refusals, [""; 0]);
+    wire.amend(|roster| roster.timing.retention_ms += 1);
+    wire.tick(0).unwrap();
+    wire.write(0, originations(0..1), true);
+    wire.run(2_500);
+    assert!(wire.holds(1, &route(0)));
+    wire.view(0, |view| {
+        let mut auditor = Auditor::new(view.node()).with_limit(wire.state_bytes);
+        for number in 0..view.head.body.blocks {
+            assert!(
+                auditor.read_block(view.cluster, view.head, view.pages, number).unwrap().is_empty()
+            );
+        }
+    });
+}
+
+/// Earlier releases replay so, and so does the rebuilding of a compacted block.
+#[test]
+fn evaluating_every_key_at_each_roster_version_gives_the_same_log() {
+    let mut wire = Wire::line(3, 0);
+    wire.write(0, originations(0..3), true);
+    wire.run(1_500);
+    // The reset changes sends in the tick of the upgrade.
+    wire.amend(|roster| roster.nodes[0].standing = Standing::Quarantined);
+    wire.run(1_500);
+    let (records, program) = (wire.records(1), wire.cluster.latest_program());
+    let node = inquest_roster::NodeId(1);
+    let (mut engine, mut events) = (inquest_rules::Engine::new(program.clone(), node), Vec::new());
+    for record in records.iter().filter(|it| it.entry.opens_step()) {
+        record.entry.run(&mut engine, (node, program), record.position, &mut events);
+    }
+    assert!(events.iter().eq(records.iter().filter_map(|it| it.entry.event())));
+    assert!(!wire.holds(2, &route(0)));
+}
