@@ -8,4 +8,4 @@
 
 **Fix.** If the named node is not in the fleet at the window's end, and its log ends earlier, that is a gap.
 
-**Test.** The test of a readmission and past answers in `deploy/roster.rs` now asks about that node too. **Cost.** A window before the node was added is a gap as well.
+**Test.** `what_a_node_seals_after_its_readmission_changes_no_answer_about_its_quarantine` now asks about that node too. **Cost.** A window before the node was added is a gap as well.
