@@ -33,6 +33,8 @@ pub(crate) struct Board {
     /// The logs that it has yet to hold whole since it started, once that is known.
     pub refilling: Mutex<Option<Vec<NodeId>>>,
     pub keeping: Mutex<Keeping>,
+    /// Whether it has yet to store some of the fleet's notes, once that is known.
+    pub lacks_notes: Mutex<Option<bool>>,
     /// The latest whole seal that any machine has put out.
     pub seal: watch::Sender<Option<Certified>>,
     pub notes: KeptNotes,
@@ -70,6 +72,7 @@ impl Board {
             replays,
             refilling,
             keeping: Mutex::default(),
+            lacks_notes: Mutex::default(),
             seal,
             notes,
             seen,
@@ -106,7 +109,7 @@ impl Board {
             let is_judged = self.keeping.lock().roster_version >= cluster.roster().version;
             match self.refilling.lock().as_deref().filter(|_| is_judged) {
                 None => Some("it is checking its copies".into()),
-                Some([]) => None,
+                Some([]) => self.notes_trouble(),
                 Some(logs) => {
                     let names: Vec<_> =
                         logs.iter().map(|&log| cluster.roster().name(log)).collect();
@@ -122,6 +125,12 @@ impl Board {
     /// What it is at, while it may lack writes that a keeper has shown.
     pub fn late_writes(&self) -> Option<String> {
         self.status.borrow().late_writes.clone()
+    }
+
+    fn notes_trouble(&self) -> Option<String> {
+        let is_notary = self.cluster.borrow().rosters().duties().is_notary(self.me);
+        (is_notary && *self.lacks_notes.lock() != Some(false))
+            .then(|| "it records, but is still copying the fleet's notes".into())
     }
 
     /// Whether the status is too old to be believed.
@@ -190,6 +199,10 @@ mod tests {
         );
         board.status.send_modify(|status| status.phase = Phase::Recording);
         *board.refilling.lock() = Some(Vec::new());
+        for lacks_notes in [None, Some(true), Some(false)] {
+            assert!(board.unreadiness().is_some_and(|why| why.contains("fleet's notes")));
+            *board.lacks_notes.lock() = lacks_notes;
+        }
         assert_eq!(board.unreadiness(), None);
         board.status.send_modify(|status| status.waiting_for = Some("an operator".into()));
         for needs_operator in [true, false] {

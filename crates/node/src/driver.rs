@@ -222,6 +222,7 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
             }
             Output::Replays(replays) => *node.board.replays.lock() = replays,
             Output::Refilling(logs) => *node.board.refilling.lock() = Some(logs),
+            Output::LacksNotes(lacks) => *node.board.lacks_notes.lock() = Some(lacks),
             Output::Keeping(keeping) => *node.board.keeping.lock() = keeping,
             Output::Evidence(evidence) => node.inboxes.gossip.push_own(GossipJob::Found(evidence)),
             Output::Seal(seal) => drop(node.board.seal.send_if_modified(|known| {

@@ -37,21 +37,15 @@ pub enum Versions {
 type Unserved = Vec<(NodeId, Unknown)>;
 
 impl Prover<'_> {
-    /// Lists the gap, if so.
-    pub fn is_withheld<T>(&mut self, filed: &Result<T, Unfiled>) -> bool {
-        matches!(filed, Err(Unfiled::Withheld)).then(|| self.notes_withheld()).is_some()
-    }
-
     pub fn versions_at(&mut self, time: Time) -> Option<Versions> {
-        let filed = self.filed_versions(time)?;
-        self.is_withheld(&filed);
-        filed.ok().map(Versions::Filed).or_else(|| {
-            let ended_by = self.question.scope.cutoff().min(time);
-            Some(Versions::Chained(
-                self.chains(Span::under(self.seal, [time; 2], ended_by))?.0,
-                time,
-            ))
-        })
+        let unfiled = match self.filed_versions(time)? {
+            Ok(filed) => return Some(Versions::Filed(filed)),
+            Err(unfiled) => unfiled,
+        };
+        let ended_by = self.question.scope.cutoff().min(time);
+        let chains = self.chains(Span::under(self.seal, [time; 2], ended_by))?.0;
+        self.stand_in(unfiled, &chains, true);
+        Some(Versions::Chained(chains, time))
     }
 
     /// Every node's pages for a span. What is not at hand is asked of that node's log, and it is None

@@ -22,7 +22,7 @@ use crate::prover::Prover;
 pub(crate) struct ActiveSenders {
     /// None if the notaries' log tells.
     chains: Option<Arc<Chains>>,
-    is_withheld: bool,
+    unfiled: Option<Unfiled>,
     /// Among those whose notes do not tell.
     nodes: Vec<NodeId>,
     /// One of the findings that it lacks.
@@ -86,7 +86,7 @@ impl Prover<'_> {
         let (wanted, read) = (self.wanted.len(), std::mem::take(&mut self.read));
         let (times, mut chains) = ([window.from, window.to], None);
         let filed = self.unfiled_nodes(times);
-        let is_withheld = filed == Some(Err(Unfiled::Withheld));
+        let unfiled = filed.as_ref().and_then(|it| it.as_ref().err().copied());
         let mut nodes = match filed {
             Some(Err(_)) => {
                 chains = self.chains_of_senders(window);
@@ -98,7 +98,7 @@ impl Prover<'_> {
         nodes.retain(|&node| self.is_unquiet(node, question, window.from));
         // They are counted once, at the end.
         self.read = read;
-        ActiveSenders { chains, is_withheld, nodes, pending: self.wanted.get(wanted).cloned() }
+        ActiveSenders { chains, unfiled, nodes, pending: self.wanted.get(wanted).cloned() }
     }
 
     /// The nodes whose notes say that they may have sent a receiver something.
@@ -109,16 +109,20 @@ impl Prover<'_> {
         window: &Window,
     ) -> Option<Vec<NodeId>> {
         let table = window.keys.table();
-        let filed = match &fleet.chains {
-            Some(_) if fleet.is_withheld => Err(Unfiled::Withheld),
-            Some(_) => Err(Unfiled::Earlier),
+        let filed = match fleet.unfiled.filter(|_| fleet.chains.is_some()) {
+            Some(unfiled) => Err(unfiled),
             None => self.filed_senders((receiver, table), [window.from, window.to])?,
         };
-        self.is_withheld(&filed);
-        filed.ok().or_else(|| {
-            let chains = fleet.chains.clone().or_else(|| self.chains_of_senders(window))?;
-            Some(chains.senders(receiver, table, window.to).dedup().collect())
-        })
+        let unfiled = match filed {
+            Ok(senders) => return Some(senders),
+            Err(unfiled) => unfiled,
+        };
+        let chains = fleet.chains.clone().or_else(|| self.chains_of_senders(window))?;
+        self.stand_in(unfiled, &chains, true);
+        // The notaries' list of lags does not tell whose chains are of no use.
+        let times = [window.from, window.to];
+        let unnoted = fleet.chains.is_none().then(|| chains.unnoted(times)).unwrap_or_default();
+        Some(chains.senders(receiver, table, window.to).dedup().chain(unnoted).collect())
     }
 
     fn chains_of_senders(&mut self, window: &Window) -> Option<Arc<Chains>> {

@@ -27,4 +27,4 @@ pub use message::Message;
 pub use node::{Boot, Config, Node, mark_restored};
 pub use recorder::{Aside, Tuning};
 pub use salvage::FormerKeys;
-pub use volumes::VolumeMessage;
+pub use volumes::{LastVolume, VolumeMessage};

@@ -98,7 +98,7 @@ pub enum Input {
     /// From the witness, for the auditor.
     Grown(Grown),
     /// From the notary, for the auditor: the last volume of the fleet's notes, whenever it changes.
-    LastVolume(inquest_log::notes::fleet::VolumeRef),
+    LastVolume(crate::LastVolume),
 }
 
 impl Input {
@@ -136,6 +136,8 @@ pub enum Output {
     Refilling(Vec<NodeId>),
     /// Follows the `Refilling` that it goes with, whenever it changes.
     Keeping(Keeping),
+    /// At a notary: whether it has yet to store volumes of the fleet's notes that are to be had, whenever that changes.
+    LacksNotes(bool),
     /// A whole seal: each new one at a notary, and otherwise on [request](Input::WantSeal).
     Seal(Certified),
     /// At a notary: the pages of notes that came with a seal, before that seal.

@@ -26,7 +26,7 @@ impl Message {
         }
     }
 
-    /// Whether a retired node needs it to give up a log that no active node may have. It gets nothing
+    /// Whether a retired node needs it to give up a log, or notes, that no active node may have. It gets nothing
     /// but a seal by these, and the blocks that it gives are checked against one, or against their owner's key.
     pub fn hands_over_a_log(&self) -> bool {
         matches!(
@@ -36,6 +36,7 @@ impl Message {
                 | Self::Copy(CopyMessage::Lacking(..) | CopyMessage::Pages(..))
                 | Self::Copy(CopyMessage::Tail(Some(_)) | CopyMessage::Stray(_))
                 | Self::Copy(CopyMessage::SealedStray(_))
+                | Self::Volume(VolumeMessage::Offer | VolumeMessage::Reply(..))
         )
     }
 

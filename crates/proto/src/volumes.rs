@@ -1,7 +1,10 @@
 //! Keeps a notary's volumes of the fleet's notes whole for the retention.
 //!
 //! The seal names the last volume, and each names the one before. So a notary that is new, was away or has
-//! a damaged file knows what it lacks, and takes it from any other by its hash, the latest first.
+//! a damaged file knows what it lacks, and takes it from any other by its hash, the latest first. Those that lack
+//! one say which they have before it. The node is not ready until it has all that are to be had.
+
+mod lacking;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -17,6 +20,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use self::lacking::Lacking;
 use crate::copies::aged_until;
 use crate::{Input, Machine, Message, NEVER, Now, Output};
 
@@ -24,12 +28,11 @@ use crate::{Input, Machine, Message, NEVER, Now, Output};
 const UPKEEP_MS: u64 = 20_000;
 const FILES_PER_TICK: usize = 64;
 const REPLY_MS: u64 = 2_000;
-/// After so many tries, and one for each other notary, each further one waits longer. One notary may be
-/// the only correct one that has it.
-const QUICK_TRIES: u32 = 8;
-const MAX_PAUSE_MS: u64 = 60_000;
 /// A source that delivers stays for about so many volumes, so a slow liar cannot set the pace.
 const VOLUMES_PER_SOURCE: u32 = 16;
+/// How often a retired node offers its volumes, and to how many notaries.
+const OFFER_MS: u64 = 2_000;
+const OFFERS: usize = 4;
 const SERVED_BYTES_PER_MS: u64 = 16 << 10;
 
 /// Only from roster format 5 on.
@@ -38,6 +41,18 @@ pub enum VolumeMessage {
     Ask(VolumeRef),
     /// None if the sender lacks it.
     Reply(VolumeRef, Option<Bytes>),
+    /// Comes before an empty reply: "This is the last that I have before it." Release 0.6.0 drops these two.
+    Before(VolumeRef, VolumeRef),
+    /// "I am retired, and have volumes." Nobody dials such a node.
+    Offer,
+}
+
+/// What the notary's latest seal names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LastVolume {
+    pub volume: Option<VolumeRef>,
+    /// False while that seal is from its disk.
+    pub is_current: bool,
 }
 
 pub(crate) struct Volumes {
@@ -58,13 +73,11 @@ pub(crate) struct Volumes {
     serve_at: Time,
     upkeep_at: Time,
     scrubbed: Option<VolumeRef>,
-}
-
-struct Lacking {
-    /// Only times before this need it.
-    needed_until: Time,
-    tries: u32,
-    due: Time,
+    /// Whether a seal of this run has told which volume is the last.
+    is_current: bool,
+    /// As in the last [`Output::LacksNotes`].
+    told: Option<bool>,
+    offer_at: Time,
 }
 
 impl Volumes {
@@ -90,6 +103,9 @@ impl Volumes {
             askers: VecDeque::new(),
             serve_at: Time(0),
             scrubbed: None,
+            is_current: false,
+            told: None,
+            offer_at: Time(0),
         }
     }
 
@@ -123,11 +139,14 @@ impl Volumes {
     }
 
     fn want(&mut self, volume: VolumeRef, needed_until: Time) {
-        self.lacking.entry(volume).or_insert(Lacking { needed_until, tries: 0, due: Time(0) });
+        self.lacking.entry(volume).or_insert_with(|| Lacking::new(needed_until));
     }
 
     fn on_reply(&mut self, from: NodeId, reference: VolumeRef, bytes: Option<Bytes>) {
         let was_asked = self.asked.take_if(|it| (it.0, it.1) == (from, reference)).is_some();
+        if bytes.is_none() {
+            return self.denied(from, reference, None);
+        }
         let wanted = bytes.filter(|_| self.lacking.contains_key(&reference));
         let volume = wanted.and_then(|bytes| Volume::checked(reference, bytes));
         if was_asked && volume.is_some() && !self.rng.random_ratio(1, VOLUMES_PER_SOURCE) {
@@ -148,28 +167,64 @@ impl Volumes {
         let closed = self.own.head().map_or(Time(0), |head| head.body.closed);
         let latest = self.shelf.volumes().last().map_or(closed, |last| closed.max(last.time));
         self.lacking.retain(|_, it| it.needed_until > latest.minus_ms(age_ms));
-        let (sources, is_notary) =
-            (self.sources(), self.cluster.rosters().duties().is_notary(self.me));
+        let (sources, duties) = (self.sources(), self.cluster.rosters().duties());
         let Some((&volume, lacking)) = self.lacking.iter_mut().rfind(|it| it.1.due <= now) else {
             return;
         };
-        let quick = QUICK_TRIES + sources[0].len() as u32;
-        lacking.tries = lacking.tries.saturating_add(1);
-        if lacking.tries == quick + 4 && is_notary {
+        // Former notaries are asked only for what the present ones seem to lack.
+        let sources = &sources[usize::from(lacking.try_again(now, sources[0].len()))];
+        let next = || lacking.least_asked(sources).choose(&mut self.rng).copied();
+        let source = self.source.take().or_else(next);
+        if let Some(to) = source.filter(|_| duties.is_notary(self.me) && self.shelf.has_room()) {
+            lacking.note_asked(to);
+            self.asked = Some((to, volume, now.plus_ms(REPLY_MS)));
+            out.push(send(to, VolumeMessage::Ask(volume)));
+        } else if sources.is_empty() {
+            self.denied(self.me, volume, None);
+        }
+    }
+
+    /// `from` lacks the volume too.
+    fn denied(&mut self, from: NodeId, volume: VolumeRef, before: Option<VolumeRef>) {
+        let ([_, sources], cluster) = (self.sources(), self.cluster.clone());
+        let duties = cluster.rosters().duties();
+        let Some(lacking) = self.lacking.get_mut(&volume) else { return };
+        lacking.denied(from, before);
+        if !lacking.is_denied(&sources, duties) {
+            return;
+        }
+        if !std::mem::replace(&mut lacking.is_passed, true) {
             let time = volume.time.timestamp();
             tracing::warn!(
-                "this notary lacks the fleet's notes from around {time}, and still seeks them"
+                "no notary has the fleet's notes from around {time}; questions about that time read every log"
             );
         }
-        let pause_ms = (1_u64 << lacking.tries.saturating_sub(quick).min(20)) * REPLY_MS / 2;
-        lacking.due =
-            now.plus_ms(if lacking.tries < quick { 0 } else { pause_ms.min(MAX_PAUSE_MS) });
-        // Former notaries are asked only for what the present ones seem to lack.
-        let sources = &sources[usize::from(lacking.tries > quick / 2)];
-        let source = self.source.take().or_else(|| sources.choose(&mut self.rng).copied());
-        if let Some(to) = source.filter(|_| is_notary && self.shelf.has_ample_room()) {
-            self.asked = Some((to, volume, now.plus_ms(REPLY_MS)));
-            out.push(Output::Send { to, message: Message::Volume(VolumeMessage::Ask(volume)) });
+        for earlier in Vec::from_iter(lacking.earlier(duties)) {
+            if !self.shelf.has(&earlier) {
+                self.want(earlier, volume.time);
+            }
+        }
+    }
+
+    fn offer(&mut self, now: Time, out: &mut Vec<Output>) {
+        if self.cluster.roster().is_retired(self.me) && self.offer_at <= now {
+            self.offer_at = now.plus_ms(OFFER_MS);
+            let notaries = self.cluster.rosters().duties().notaries();
+            let count = if self.shelf.volumes().is_empty() { 0 } else { OFFERS };
+            let some = notaries.choose_multiple(&mut self.rng, count);
+            out.extend(some.map(|&to| send(to, VolumeMessage::Offer)));
+        }
+    }
+
+    /// Asks a retired node for a volume that the notaries lack.
+    fn on_offer(&mut self, from: NodeId, now: Time, out: &mut Vec<Output>) {
+        let lost = Vec::from_iter(self.lacking.iter().filter(|it| it.1.is_passed).map(|it| *it.0));
+        let is_free = self.asked.is_none() && self.cluster.roster().is_retired(from);
+        if let Some(&volume) =
+            lost.choose(&mut self.rng).filter(|_| is_free && self.shelf.has_room())
+        {
+            self.asked = Some((from, volume, now.plus_ms(REPLY_MS)));
+            out.push(send(from, VolumeMessage::Ask(volume)));
         }
     }
 
@@ -192,10 +247,9 @@ impl Volumes {
             let bytes = self.shelf.volume(&volume).map(|volume| volume.bytes);
             let length = bytes.as_ref().map_or(0, |bytes| bytes.len() as u64);
             self.serve_at = now.plus_ms(1 + length / SERVED_BYTES_PER_MS);
-            out.push(Output::Send {
-                to,
-                message: Message::Volume(VolumeMessage::Reply(volume, bytes)),
-            });
+            let before = bytes.is_none().then(|| self.shelf.last_before(&volume)).flatten();
+            out.extend(before.map(|before| send(to, VolumeMessage::Before(volume, before))));
+            out.push(send(to, VolumeMessage::Reply(volume, bytes)));
         }
     }
 
@@ -220,7 +274,17 @@ impl Machine for Volumes {
     fn handle(&mut self, Now { steady: now, .. }: Now, input: Input, out: &mut Vec<Output>) {
         match input {
             Input::Cluster(cluster) => self.cluster = cluster,
-            Input::LastVolume(last) => self.follow(last, now),
+            Input::LastVolume(LastVolume { volume, is_current }) => {
+                self.is_current |= is_current;
+                volume.into_iter().for_each(|last| self.follow(last, now));
+            }
+            Input::Message {
+                from,
+                message: Message::Volume(VolumeMessage::Before(it, before)),
+            } => self.denied(from, it, Some(before).filter(|before| *before < it)),
+            Input::Message { from, message: Message::Volume(VolumeMessage::Offer) } => {
+                self.on_offer(from, now, out)
+            }
             Input::Message { from, message: Message::Volume(VolumeMessage::Ask(volume)) } => {
                 match self.askers.iter_mut().find(|it| it.0 == from) {
                     Some(place) => place.1 = volume,
@@ -242,8 +306,14 @@ impl Machine for Volumes {
                 }
                 self.serve(now, out);
                 self.ask(now, out);
+                self.offer(now, out);
             }
             _ => {}
+        }
+        let is_known = self.is_current && self.unread.is_empty();
+        let lacks = self.lacking.values().any(|it| !it.is_passed) || self.shelf.has_unwritten();
+        if is_known && self.told.replace(lacks) != Some(lacks) {
+            out.push(Output::LacksNotes(lacks));
         }
     }
 
@@ -251,6 +321,11 @@ impl Machine for Volumes {
         let asking = self.asked.map(|it| it.2).or(self.lacking.values().map(|it| it.due).min());
         let serving = self.askers.front().map(|_| self.serve_at);
         let reading = self.unread.first().map(|_| Time(0));
-        [asking, serving, reading].into_iter().flatten().fold(self.upkeep_at, Time::min)
+        let offering = self.cluster.roster().is_retired(self.me).then_some(self.offer_at);
+        [asking, serving, reading, offering].into_iter().flatten().fold(self.upkeep_at, Time::min)
     }
+}
+
+fn send(to: NodeId, message: VolumeMessage) -> Output {
+    Output::Send { to, message: Message::Volume(message) }
 }

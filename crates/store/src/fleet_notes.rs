@@ -1,7 +1,7 @@
 //! A notary's pages of the log of the fleet's notes.
 //!
 //! Those of recent seals are in memory. Each [`Volume`] is one file, named by its height, time and hash,
-//! and is in memory until that is written. Nothing waits for these files, and other notaries have the same.
+//! and is in memory until that is written. Other notaries have the same.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
@@ -12,13 +12,15 @@ use inquest_log::{Packed, Page, PageId, PageRef, Pages, Read, Unread};
 use inquest_roster::{Hash, Time};
 use parking_lot::{Mutex, RwLock};
 
-use crate::{DiskFile, Folder};
+use crate::{DiskFile, Folder, Purpose};
 
 const FOLDER: &str = "fleet-notes";
 /// For pages that only earlier seals lead to.
 const EARLIER_BYTES: usize = 32 << 20;
 const EARLIER_SEALS: u64 = 1 << 12;
 const UNWRITTEN_BYTES: usize = 64 << 20;
+/// Of a volume, in a large fleet.
+const USUAL_BYTES: u64 = 1 << 20;
 /// A later round may bring another proposal before the seal of an earlier one comes.
 const PROPOSALS: usize = 4;
 
@@ -44,6 +46,7 @@ struct Contents {
     proposed: VecDeque<Proposed>,
     unwritten: BTreeMap<VolumeRef, Volume>,
     written: BTreeSet<VolumeRef>,
+    has_failed: bool,
 }
 
 struct Proposed {
@@ -114,14 +117,17 @@ impl FleetShelf {
         }
     }
 
-    /// Makes the volumes durable that were added.
+    /// Makes the volumes durable that were added. They may take the reserve, as votes do: no other copy may be durable.
     pub fn write(&self) -> io::Result<()> {
         let _writing = self.0.writing.lock();
+        let outcome = self.write_all();
+        self.0.contents.write().has_failed = outcome.is_err();
+        outcome
+    }
+
+    fn write_all(&self) -> io::Result<()> {
         let next = || self.0.contents.read().unwritten.values().next().cloned();
         while let Some(Volume { reference, bytes }) = next() {
-            if !self.0.data.space().has_room() {
-                return Err(io::ErrorKind::StorageFull.into());
-            }
             let folder = self.folder().map_or_else(|| self.0.data.subfolder(FOLDER), Ok)?;
             folder.save(&name_of(&reference), &bytes)?;
             *self.0.folder.write() = Some(folder);
@@ -133,8 +139,18 @@ impl FleetShelf {
     }
 
     /// Whether there is room for what only fills a gap.
-    pub fn has_ample_room(&self) -> bool {
-        self.0.data.space().is_ample()
+    pub fn has_room(&self) -> bool {
+        self.0.data.space().fits(Purpose::Refill, 0, USUAL_BYTES)
+    }
+
+    /// Whether the last [write](Self::write) has failed.
+    pub fn has_unwritten(&self) -> bool {
+        self.0.contents.read().has_failed
+    }
+
+    /// The last that is written before this one.
+    pub fn last_before(&self, volume: &VolumeRef) -> Option<VolumeRef> {
+        self.0.contents.read().written.range(..volume).next_back().copied()
     }
 
     pub fn has(&self, volume: &VolumeRef) -> bool {

@@ -30,4 +30,4 @@ pub use memory::{DiskFault, MemoryDisk};
 pub use scratch::Scratch;
 pub use segment::SEGMENT_BLOCKS;
 pub use shelf::Shelf;
-pub use space::{Purpose, Space};
+pub use space::{Purpose, Space, is_full};

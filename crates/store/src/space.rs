@@ -4,6 +4,8 @@
 //! Its logs then go to spares. So work that can wait or go elsewhere must stop well before, or one full disk
 //! would fill the next.
 
+use std::io::{self, ErrorKind};
+
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +25,11 @@ pub enum Purpose {
     KeepHistory,
     /// To fetch them.
     CopyHistory,
+}
+
+/// Whether a write has failed for want of room.
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 impl Space {

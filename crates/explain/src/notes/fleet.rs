@@ -28,11 +28,18 @@ impl<'w> Graph<'w> {
             self.keep_misnoted(query, known);
             return Some(known.clone());
         }
-        let filed = self.filed_notes(query)?;
-        let is_withheld = self.is_withheld(&filed);
-        let fleet = filed.ok().or_else(|| self.chained_notes(query))?;
         // A page that nobody has served may yet come for another task.
-        if !is_withheld && !fleet.unknown.iter().any(|it| matches!(it.1, Unknown::Unread(_))) {
+        let is_whole =
+            |fleet: &FleetNotes| !fleet.unknown.iter().any(|it| matches!(it.1, Unknown::Unread(_)));
+        let (fleet, is_gap) = match self.filed_notes(query)? {
+            Ok(fleet) => (fleet, false),
+            Err(unfiled) => {
+                let (fleet, chains) = self.chained_notes(query, unfiled)?;
+                let is_gap = self.stand_in(unfiled, &chains, is_whole(&fleet));
+                (fleet, is_gap)
+            }
+        };
+        if is_whole(&fleet) && !is_gap {
             kept.lock().insert(key, fleet.clone());
         }
         self.keep_misnoted(query, &fleet);
@@ -70,7 +77,11 @@ impl<'w> Graph<'w> {
         self.put_together(query, in_logs, Vec::new(), (notes.name_of(query), true), pick).map(Ok)
     }
 
-    fn chained_notes(&mut self, query: &NotesQuery) -> Option<Arc<FleetNotes>> {
+    fn chained_notes(
+        &mut self,
+        query: &NotesQuery,
+        unfiled: Unfiled,
+    ) -> Option<(Arc<FleetNotes>, Arc<Chains>)> {
         let ended_by = query.since.min(self.question.scope.cutoff());
         let span = Span::under(self.seal, [query.from, query.to], ended_by);
         let (chains, unserved) = self.chains(span)?;
@@ -82,13 +93,14 @@ impl<'w> Graph<'w> {
         };
         in_logs.extend(chains.nodes.iter().filter(is_in_log).map(|(node, _)| node));
         in_logs.extend(self.back_since_cut_off());
-        // Such a cluster has chains in place of the notaries' log only after a recovery, which must change no answer.
-        let is_own_word = self.cluster.rosters().has_format(0, Format::Fifth);
+        // Neither a recovery nor a page that the notaries have lost may change an answer.
+        let is_own_word =
+            unfiled == Unfiled::Withheld || self.cluster.rosters().has_format(0, Format::Fifth);
         let name = (Hash::of_value("chained notes", &flat.name_of(query)), is_own_word);
         let mut fleet =
             self.put_together(query, in_logs, unserved, name, |it| flat.pick(query, it))?;
         if is_own_word {
-            return Some(fleet);
+            return Some((fleet, chains));
         }
         let (wanted, read) = (self.wanted.len(), std::mem::take(&mut self.read));
         let names = self.cluster.latest_program();
@@ -96,7 +108,7 @@ impl<'w> Graph<'w> {
         suspects.retain(|&node| reaches(&chains, node));
         self.compare_with_records(suspects, query, &mut fleet);
         self.read = read;
-        (self.wanted.len() == wanted).then_some(fleet)
+        (self.wanted.len() == wanted).then_some((fleet, chains))
     }
 
     /// Adds the notes that some nodes have only `in_logs` to those that it can `pick` for all others.

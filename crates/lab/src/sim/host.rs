@@ -56,6 +56,7 @@ pub(super) struct Process {
     pub sealing: Arc<Sealing>,
     /// The logs that it has yet to copy, once it knows.
     pub refilling: Option<Vec<NodeId>>,
+    pub lacks_notes: Option<bool>,
     pub keeping: Keeping,
     /// The last whole seal that it has had.
     pub seal: Option<Certified>,
@@ -135,6 +136,7 @@ impl Host {
             status,
             sealing: Arc::default(),
             refilling: None,
+            lacks_notes: None,
             keeping: Keeping::default(),
             seal: None,
             steady_skew_ms,

@@ -284,6 +284,9 @@ impl World {
             Output::Refilling(logs) => {
                 host.process.iter_mut().for_each(|process| process.refilling = Some(logs.clone()))
             }
+            Output::LacksNotes(lacks) => {
+                host.process.iter_mut().for_each(|process| process.lacks_notes = Some(lacks))
+            }
             Output::Keeping(keeping) => {
                 host.process.iter_mut().for_each(|process| process.keeping = keeping)
             }

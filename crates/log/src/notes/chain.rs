@@ -1,11 +1,12 @@
 //! Finds the pages of a chain that tell about a period.
 
+use std::collections::BTreeMap;
 use std::ops::Deref;
 
 use inquest_roster::Time;
 use smallvec::SmallVec;
 
-use super::{Book, List, NotesPage};
+use super::{Book, Dated, List, Note, NotesPage};
 use crate::{PageRef, Read, Unread};
 
 /// The least that a page counts for.
@@ -70,4 +71,44 @@ impl<P: Deref<Target = NotesPage>> Period<P> {
         let changes = self.pages[1..].iter().map(|page| page.body()?.changes.as_ref().ok_or(LACKS));
         Ok((book, changes.collect::<Read<_>>()?))
     }
+
+    /// Whether each later checkpoint has what the changes before it add up to. The notaries go by those
+    /// checkpoints, and a reader of the chain does not. Only a liar's differ.
+    pub fn adds_up(&self) -> bool {
+        let Ok((first, changes)) = self.read() else { return false };
+        let is_dated = first.list.notes.iter().all(|it| it.time <= self.pages[0].closed())
+            && changes.iter().all(|list| list.notes.is_sorted_by_key(|it| it.time));
+        let books = self.pages.iter().enumerate().skip(1);
+        let mut books = books.filter_map(|(at, page)| Some((at, page.body().ok()?.book.as_ref()?)));
+        is_dated && books.all(|(at, book)| follows(book, first, &changes[..at]))
+    }
+}
+
+/// Whether `book` has nothing but what these do, and all their inputs that stand. Other rules may note other tables.
+fn follows(book: &Book, first: &Book, changes: &[&List]) -> bool {
+    let lists = || [&first.list].into_iter().chain(changes.iter().copied());
+    let is_shared = |it: &&Dated| match &it.what {
+        Note::Input { tuple, .. } => {
+            [book, first].iter().all(|it| it.tables.contains_key(&tuple.table()))
+        }
+        _ => true,
+    };
+    let notes = lists().flat_map(|list| &list.notes).filter(is_shared);
+    let mut last = BTreeMap::from_iter(notes.map(|it| (it.what.key(), it)));
+    let is_known = |new: &Dated| {
+        last.remove(&new.what.key()).is_some_and(|old| match (&old.what, &new.what) {
+            (
+                Note::Input { tuple, present, .. },
+                Note::Input { tuple: other, present: also, .. },
+            ) => (old.position, old.time, tuple, present) == (new.position, new.time, other, also),
+            _ => old == new,
+        })
+    };
+    let was_sent = |&(peer, tables): &(_, super::Tables)| {
+        let earlier = lists().flat_map(|list| &list.sent).filter(|it| it.0 == peer);
+        earlier.fold(tables.0, |new, it| new & !it.1.0) == 0
+    };
+    book.list.notes.iter().filter(is_shared).all(is_known)
+        && !last.values().any(|it| it.what.is_standing_input())
+        && book.list.sent.iter().all(was_sent)
 }

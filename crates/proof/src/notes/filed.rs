@@ -1,14 +1,18 @@
-//! The notes in the notaries' log. It is their only source for the times that it covers, but for the nodes
-//! that it says it lacks. So no complete answer depends on who served what.
+//! The notes in the notaries' log. It is their source for the times that it covers, but for the nodes that it says it lacks.
+//!
+//! It is made from the nodes' own chains, which their sealed headers name. So those stand in for a page that no notary
+//! serves. That is a gap unless all of them are read and add up, and so no complete answer depends on who served what.
 
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
+use inquest_log::Read;
 use inquest_log::notes::fleet::{Fact, Lookup, Topic};
 use inquest_lookups::{LogQuery, Task};
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{Format, NodeId, Time};
 use inquest_rules::TableId;
-use inquest_sealed::notes::{Either, FleetPages, Reading};
+use inquest_sealed::Cluster;
+use inquest_sealed::notes::{Chains, Either, FleetPages, Reading};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
@@ -38,8 +42,10 @@ pub struct Lookups {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Unfiled {
     Earlier,
-    /// Call [`Prover::notes_withheld`].
+    /// It has that time, and nobody has served a page. See [`Prover::stand_in`].
     Withheld,
+    /// Either of these. Earlier notes of a fleet that was upgraded are read in another way, so this is a gap.
+    Unknown,
 }
 
 type Filed<T> = Option<Result<T, Unfiled>>;
@@ -50,6 +56,19 @@ impl Lookups {
         let lacking = Vec::from_iter(self.lacking.lock().drain());
         self.asked.lock().extend(lacking.iter().cloned());
         lacking
+    }
+
+    /// What it gives becomes a part of the proof.
+    fn reading(&self, lookup: &Lookup, cluster: &Cluster) -> Read<Arc<Reading>> {
+        if let Some(known) = self.read.lock().get(lookup) {
+            return Ok(known.clone());
+        }
+        let (pages, memo) = (&self.pages, cluster.memo());
+        let found = match self.is_offline {
+            true => Arc::new(Reading::of(lookup, pages, memo, |it| pages.has_all(it))?),
+            false => Reading::shared(lookup, &Either(pages, cluster.fleet_pages()), memo)?,
+        };
+        Ok(self.read.lock().entry(lookup.clone()).or_insert(found).clone())
     }
 
     pub fn readings(&self) -> Vec<Arc<Reading>> {
@@ -94,10 +113,19 @@ impl Prover<'_> {
         }))
     }
 
-    /// A liar's own chain may differ from what it gave the notaries, so an answer from that is partial.
-    pub(crate) fn notes_withheld(&mut self) {
-        let notary = self.cluster.rosters().duties().notaries()[0];
-        self.gap(notary, self.root, GapReason::Unserved(Some(NOTES_WITHHELD.to_owned())));
+    /// The nodes' chains have been read in place of the log, and `is_whole` unless some log that was read beside
+    /// them was unserved. Lists the gap, if there is one, and says so.
+    pub fn stand_in(&mut self, unfiled: Unfiled, chains: &Chains, is_whole: bool) -> bool {
+        let is_gap = match unfiled {
+            Unfiled::Earlier => false,
+            Unfiled::Withheld => !(is_whole && chains.are_as_filed()),
+            Unfiled::Unknown => true,
+        };
+        if is_gap {
+            let notary = self.cluster.rosters().duties().notaries()[0];
+            self.gap(notary, self.root, GapReason::Unserved(Some(NOTES_WITHHELD.to_owned())));
+        }
+        is_gap
     }
 
     /// In order, the nodes whose own logs must tell. One that is still silent has nothing to add.
@@ -122,25 +150,21 @@ impl Prover<'_> {
 
     fn read_filed(&mut self, lookup: Lookup) -> Filed<Arc<Reading>> {
         let (own, cluster) = (&self.verifier.notes.lookups, self.cluster);
-        let known = own.read.lock().get(&lookup).cloned();
-        let read = || match own.is_offline {
-            true => Reading::of(&lookup, &own.pages, cluster.memo(), |it| own.pages.has_all(it))
-                .map(Arc::new),
-            false => {
-                Reading::shared(&lookup, &Either(&own.pages, cluster.fleet_pages()), cluster.memo())
-            }
-        };
+        let read = || own.reading(&lookup, cluster);
         let is_final = || own.is_offline || own.asked.lock().contains(&lookup);
         let waited = |lack| match is_final() || own.lacking.lock().contains(&lookup) {
             true => Err(lack),
             false => self.findings.wait_for_notes(&lookup).map_or(Err(lack), |()| read()),
         };
-        match known.map_or_else(read, Ok).or_else(waited) {
-            Ok(found) => {
-                own.read.lock().entry(lookup).or_insert_with(|| found.clone());
-                Some(Some(found).filter(|it| it.is_covered).ok_or(Unfiled::Earlier))
+        match read().or_else(waited) {
+            Ok(found) => Some(Some(found).filter(|it| it.is_covered).ok_or(Unfiled::Earlier)),
+            Err(_) if is_final() => {
+                // This reads only the head, which would have told of a time that is too early.
+                let head = Lookup { topics: Vec::new(), from: Time(0), to: Time(0), ..lookup };
+                let is_known = cluster.rosters().has_format(0, Format::Fifth)
+                    || own.reading(&head, cluster).is_ok();
+                Some(Err(if is_known { Unfiled::Withheld } else { Unfiled::Unknown }))
             }
-            Err(_) if is_final() => Some(Err(Unfiled::Withheld)),
             Err(_) => {
                 own.lacking.lock().insert(lookup);
                 self.wanted.push((NOTARIES, Task::Query(LogQuery::Notes(Box::default()))));

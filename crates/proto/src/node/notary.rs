@@ -9,13 +9,13 @@ use inquest_check::{Cluster, Evidence, Seal};
 use inquest_log::notes::fleet::VolumeRef;
 use inquest_roster::{Hash, Time};
 use inquest_seal::{FleetLog, Notary, NotaryOutput, Save, Saved, Sealing};
-use inquest_store::{FleetShelf, Folder, Journal};
+use inquest_store::{FleetShelf, Folder, Journal, is_full};
 
 use super::abandoned::Abandoned;
 use super::boot::{Anchor, Boot};
 use super::{Credentials, RETRY_MS};
 use crate::copies::{AuditMessage, CopyMessage, DRAW_EVERY};
-use crate::{Aside, Input, Machine, Message, Now, Output};
+use crate::{Aside, Input, LastVolume, Machine, Message, Now, Output};
 
 pub(super) const FOLDER: &str = "notary";
 const BASE_FILE: &str = "base";
@@ -51,10 +51,12 @@ pub(super) struct NotaryMachine {
     /// When to say next for whom a notary without a seal waits.
     complain_at: Option<Time>,
     notes: FleetShelf,
-    /// As in the last [`Input::LastVolume`].
-    last_volume: Option<VolumeRef>,
     /// As in the last [`Input::Archived`], for a notary that starts anew.
     archived: Option<Option<Arc<Excerpt>>>,
+    /// As in the last [`Input::LastVolume`].
+    last_volume: LastVolume,
+    /// The time of the seal that it started with, if any.
+    started_with: Option<Time>,
 }
 
 struct Running {
@@ -112,8 +114,9 @@ impl NotaryMachine {
             sealing: None,
             complain_at: None,
             notes,
-            last_volume: None,
             archived: None,
+            last_volume: LastVolume::default(),
+            started_with: None,
         }
     }
 
@@ -129,6 +132,7 @@ impl NotaryMachine {
             None if now.steady < self.start_at => return Ok(()),
             None => {
                 let running = self.start(now)?;
+                self.started_with = running.notary.latest().map(|seal| seal.header.time);
                 let witnessed = running.notary.sealing().witnessed;
                 out.extend(witnessed.iter().chain(running.notary.seen()).map(saved_row));
                 self.running.insert(running)
@@ -162,8 +166,12 @@ impl NotaryMachine {
             }
             _ => {}
         }
-        let last = shelve(&mut said, &self.notes);
-        if let Some(last) = last.filter(|&it| self.last_volume.replace(it) != Some(it)) {
+        let volume = shelve(&mut said, &self.notes).unwrap_or(self.last_volume.volume);
+        let latest = running.notary.latest().map(|seal| seal.header.time);
+        let is_current =
+            self.last_volume.is_current || latest.is_some() && latest != self.started_with;
+        let last = LastVolume { volume, is_current };
+        if std::mem::replace(&mut self.last_volume, last) != last {
             out.push(Output::Local(Input::LastVolume(last)));
         }
         let send = |(to, message)| Output::Send { to, message: Message::Seal(message) };
@@ -283,8 +291,12 @@ impl Files {
         for save in saves {
             match save {
                 Save::Base(base) => {
-                    // The journal could give these again. A failure stops nothing: others have them too.
-                    let _ = self.notes.write();
+                    // Only the journal could give these again, and disks fill up together. Any other
+                    // failure is this notary's alone.
+                    match self.notes.write() {
+                        Err(error) if is_full(&error) => return Err(error),
+                        _ => {}
+                    }
                     self.journal.forget_count()?;
                     self.folder.save(BASE_FILE, &base)?;
                     self.journal.reset(journal_base(&base));
@@ -326,8 +338,8 @@ fn remembering(cluster: &Cluster) -> Arc<Cluster> {
     Arc::new(cluster.clone().remembering())
 }
 
-/// Gives the last volume. To shelve the same again costs little.
-fn shelve(said: &mut NotaryOutput, shelf: &FleetShelf) -> Option<VolumeRef> {
+/// Gives the last volume, if a seal has come. To shelve the same again costs little.
+fn shelve(said: &mut NotaryOutput, shelf: &FleetShelf) -> Option<Option<VolumeRef>> {
     for FleetLog { builder, volume } in &mut said.fleet_logs {
         volume
             .take()
@@ -337,7 +349,7 @@ fn shelve(said: &mut NotaryOutput, shelf: &FleetShelf) -> Option<VolumeRef> {
         shelf.publish(builder);
     }
     said.proposed_log.take().into_iter().for_each(|it| shelf.propose(&it.builder, it.volume));
-    said.fleet_logs.last()?.builder.last_volume()
+    Some(said.fleet_logs.last()?.builder.last_volume())
 }
 
 fn load(folder: &Folder) -> io::Result<(Saved, Journal)> {

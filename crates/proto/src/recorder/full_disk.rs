@@ -3,10 +3,11 @@
 //! Ending the incarnation would cost a whole restart for each try, and then every link. Nothing that
 //! is not durable has been signed, so the node need only hold still until the same records fit.
 
-use std::io::{self, ErrorKind};
+use std::io;
 
 use inquest_log::{Block, Encoded};
 use inquest_roster::Time;
+use inquest_store::is_full;
 
 use super::{Moment, Recorder, Storage};
 
@@ -54,8 +55,7 @@ impl Recorder {
 
     /// Gives the error back unless it is worth waiting out.
     pub(super) fn stall(&mut self, now: Moment, error: io::Error) -> io::Result<()> {
-        let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
-        if !is_full || self.scribe.is_overrun {
+        if !is_full(&error) || self.scribe.is_overrun {
             return Err(error);
         }
         let stall = (error.to_string(), now.steady.plus_ms(RETRY_MS));

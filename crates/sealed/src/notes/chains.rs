@@ -48,6 +48,7 @@ pub struct Chains {
     lacking: usize,
     /// Made when they are first needed.
     senders: OnceLock<Senders>,
+    add_up: OnceLock<bool>,
     flat: OnceLock<Arc<Flat>>,
 }
 
@@ -195,6 +196,7 @@ impl Chains {
             pages,
             lacking,
             senders: OnceLock::new(),
+            add_up: OnceLock::new(),
             flat: OnceLock::new(),
         }
     }
@@ -224,6 +226,11 @@ impl Chains {
     /// How many nodes it lacks a page of.
     pub fn lacking(&self) -> usize {
         self.lacking
+    }
+
+    /// Whether it lacks no page, and the notaries must have made the same of them.
+    pub fn are_as_filed(&self) -> bool {
+        self.lacking == 0 && *self.add_up.get_or_init(|| self.read().all(|it| it.1.adds_up()))
     }
 
     pub fn wanted(&self) -> impl Iterator<Item = (NodeId, Wanted)> {

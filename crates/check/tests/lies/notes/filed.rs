@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use super::false_notes::DETOUR;
 use crate::reruns::take_detour;
 use crate::sharing::Waits;
-use crate::stage::{ROUTE, Stage, id};
+use crate::stage::{ROUTE, Stage, id, key};
 
 /// A notary's replies, with how many there were and their bytes.
 struct Notary {
@@ -121,7 +121,7 @@ fn a_question_fetches_little_of_other_prefixes_and_the_next_fetches_nothing() {
 }
 
 #[test]
-fn a_page_that_is_withheld_or_altered_is_a_gap() {
+fn the_logs_stand_in_for_a_page_that_is_withheld_or_altered() {
     let (stage, question) = detoured(100, 12);
     let notary = Notary::of(&stage);
     let whole = ask(&stage, &newcomer(&stage), &question, |it| notary.serve(it));
@@ -139,14 +139,65 @@ fn a_page_that_is_withheld_or_altered_is_a_gap() {
             }
             pages
         });
-        assert!(
-            matches!(&answer.missing[..], [gap] if gap.retry && gap.reason.contains("notary")),
-            "{:?}",
-            answer.missing
-        );
-        assert!(answer.root_causes.iter().all(|it| whole.root_causes.contains(it)));
-        assert_eq!((&answer.digest, answer.faults.len()), (&whole.digest, 0));
+        assert_eq!(Answer { stats: whole.stats, ..answer }, whole);
     }
+}
+
+#[test]
+fn without_the_notaries_each_log_that_nobody_serves_is_a_gap() {
+    let (mut stage, question) = detoured(100, 12);
+    let notary = Notary::of(&stage);
+    stage.meddle = Box::new(|_, request, reply| (request.head.signer != id(15)).then_some(reply));
+    let whole = ask(&stage, &newcomer(&stage), &question, |it| notary.serve(it));
+    let answer = ask(&stage, &newcomer(&stage), &question, |_| Vec::new());
+    assert!(whole.complete);
+    assert!(
+        matches!(&answer.missing[..], [gap] if gap.retry && gap.reason.contains("notary")),
+        "{:?}",
+        answer.missing
+    );
+    assert!(answer.root_causes.iter().all(|it| whole.root_causes.contains(it)));
+    assert_eq!((&answer.digest, answer.faults.len()), (&whole.digest, 0));
+}
+
+/// The notaries take a note from a checkpoint even if no page of changes had it.
+#[test]
+fn so_is_a_chain_whose_changes_do_not_add_up_to_its_checkpoints() {
+    let mut stage = Stage::in_format(Format::Fifth, 20, STANDARD, &DETOUR);
+    stage.nodes[15].misnotes = Some(|body| body.changes.iter_mut().for_each(|it| it.notes.clear()));
+    let from = stage.now;
+    take_detour(&mut stage);
+    for prefix in 0..100 {
+        stage.put(15, &format!("originate(20.0.{prefix}.0/24)"));
+    }
+    stage.wait(2);
+    let mut question =
+        stage.question(Subject::Burst { node: id(4), pattern: stage.pattern(ROUTE) });
+    question.scope.from = from;
+    let notary = Notary::of(&stage);
+    assert!(ask(&stage, &newcomer(&stage), &question, |it| notary.serve(it)).complete);
+    assert!(!ask(&stage, &newcomer(&stage), &question, |_| Vec::new()).complete);
+}
+
+#[test]
+fn a_fleet_that_was_upgraded_needs_only_the_head_of_the_notaries_log() {
+    let mut stage = Stage::in_format(Format::Fourth, 20, STANDARD, &DETOUR);
+    let rosters = stage.cluster.rosters().upgraded(Format::Fifth, &key(200), None).unwrap();
+    stage.cluster = Arc::new(Cluster::new(rosters).unwrap());
+    (0..20).for_each(|node| stage.upgrade(node));
+    stage.wait(2);
+    take_detour(&mut stage);
+    stage.wait(2);
+    let question = stage.question(Subject::Burst { node: id(4), pattern: stage.pattern(ROUTE) });
+    let (notary, head) = (Notary::of(&stage), stage.fleet_log(&stage.rows()).0);
+    let whole = ask(&stage, &newcomer(&stage), &question, |it| notary.serve(it));
+    let only_head = |request: &FleetRequest| {
+        notary.serve(request).into_iter().filter(|page| page.id == head.id).collect()
+    };
+    let answer = ask(&stage, &newcomer(&stage), &question, only_head);
+    assert!(whole.complete);
+    assert_eq!(Answer { stats: whole.stats, ..answer }, whole);
+    assert!(!ask(&stage, &newcomer(&stage), &question, |_| Vec::new()).complete);
 }
 
 #[test]
@@ -171,7 +222,7 @@ fn a_verdict_that_waits_for_notes_gives_the_same_answer_whatever_its_notary_send
         let call = |source, request: &_| stage.reply(source, request);
         let waited = waited.unwrap_or_else(|| walk.run_with_notary(call, notary)).answer;
         let offline = walk.proof().check(&newcomer(&stage)).unwrap().answer;
-        assert_eq!(waited.complete, is_correct);
+        assert!(waited.complete);
         for other in [ask(&stage, &newcomer(&stage), &question, notary), offline] {
             assert_eq!(Answer { stats: waited.stats, ..other }, waited);
         }
@@ -224,5 +275,6 @@ fn a_job_fetches_only_who_has_sent_to_its_nodes() {
     let (question, notary) = (stage.question(subject), Notary::of(&stage));
     let answer = ask(&stage, &newcomer(&stage), &question, |it| notary.serve(it));
     assert!(answer.complete && answer.is_clean() && answer.stats.nodes == 2, "{answer:#?}");
-    assert!(!ask(&stage, &newcomer(&stage), &question, |_| Vec::new()).complete);
+    let unaided = ask(&stage, &newcomer(&stage), &question, |_| Vec::new());
+    assert_eq!(Answer { stats: answer.stats, ..unaided }, answer);
 }

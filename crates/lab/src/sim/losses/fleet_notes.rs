@@ -122,6 +122,82 @@ fn new_notaries_get_the_volumes_and_all_expire_with_the_logs() {
 }
 
 #[test]
+fn disks_that_are_down_to_their_reserve_lose_no_volume_in_a_restart() {
+    let mut trial = Trial::new(8);
+    let (from, notaries) = (trial.world.now, trial.notaries());
+    trial.flip_origins(40, &[]);
+    let period = [from, trial.horizon()];
+    let found = trial.read(notaries[0], period).unwrap();
+    notaries.iter().for_each(|&it| trial.world.host(it).disk.set_capacity(1));
+    trial.run(40 * SECOND_MS);
+    for _ in 0..2 {
+        notaries.iter().for_each(|&it| trial.world.act(Action::Stop(it, Stop::Terminate)));
+        notaries.iter().for_each(|&it| trial.world.act(Action::Start(it)));
+        trial.run(10 * SECOND_MS);
+    }
+    assert!(!trial.shelf(notaries[0]).volumes().is_empty());
+    assert_eq!(trial.read(notaries[0], period).unwrap(), found);
+}
+
+#[test]
+fn a_notary_on_a_new_disk_lacks_notes_until_it_has_those_before_a_volume_that_all_have_lost() {
+    let mut trial = Trial::new(9);
+    let notaries = trial.notaries();
+    trial.flip_origins(230, &[]);
+    let mut volumes = trial.shelf(notaries[0]).volumes();
+    let lost = volumes.remove(1);
+    assert!(volumes.len() >= 2);
+    notaries.iter().for_each(|&it| trial.lose_volume(it, lost));
+    trial.recover();
+
+    trial.world.meddler = Box::new(|_, _, it| (!matches!(it, Message::Volume(_))).then_some(it));
+    trial.world.act(Action::Stop(notaries[0], Stop::Wipe));
+    trial.recover();
+    assert_eq!(trial.lacks_notes(notaries[0]), Some(true));
+    trial.world.meddler = Box::new(|_, _, it| Some(it));
+    for _ in 0..600 {
+        trial.run(100);
+        let has_all = trial.has_sound(notaries[0], &volumes);
+        assert!(has_all || trial.lacks_notes(notaries[0]) == Some(true));
+    }
+    assert!(notaries.iter().all(|&it| trial.lacks_notes(it) == Some(false)));
+}
+
+#[test]
+fn a_retired_notary_gives_back_a_volume_that_all_others_have_lost() {
+    let mut trial = Trial::new(10);
+    let first = trial.notaries();
+    trial.flip_origins(170, &[]);
+    let volumes = trial.shelf(first[0]).volumes();
+    trial.world.amend(|it| it.nodes[first[0].index()].standing = Standing::Retired);
+    trial.run(15 * SECOND_MS);
+    trial.world.act(Action::Stop(first[0], Stop::Terminate));
+    let others = Vec::from_iter(trial.world.nodes().filter(|&it| it != first[0]));
+    others.iter().for_each(|&it| trial.lose_volume(it, volumes[0]));
+    trial.recover();
+    trial.world.act(Action::Start(first[0]));
+    trial.run(30 * SECOND_MS);
+    assert!(trial.notaries().iter().all(|&it| trial.has_sound(it, &volumes)));
+}
+
+/// Questions about its minutes are complete, but read every log.
+#[test]
+#[should_panic(expected = "no notary has the volume")]
+fn known_issue_notaries_make_a_volume_again_that_all_have_lost() {
+    let mut trial = Trial::new(11);
+    let notaries = trial.notaries();
+    trial.flip_origins(110, &[]);
+    let volumes = trial.shelf(notaries[0]).volumes();
+    // The first start empties the journal.
+    for _ in 0..2 {
+        notaries.iter().for_each(|&it| trial.lose_volume(it, volumes[0]));
+        trial.recover();
+    }
+    trial.run(60 * SECOND_MS);
+    assert!(notaries.iter().any(|&it| trial.has_sound(it, &volumes)), "no notary has the volume");
+}
+
+#[test]
 fn an_upgrade_begins_the_log_and_it_has_all_earlier_inputs_within_seconds() {
     let mut trial = Trial::new(4);
     let names = Vec::from_iter((0..NODES).map(|index| format!("r-{index}")));
@@ -170,6 +246,19 @@ impl Trial {
 
     fn shelf(&self, node: NodeId) -> &FleetShelf {
         &self.world.hosts[node.index()].process.as_ref().unwrap().node.notes
+    }
+
+    fn lacks_notes(&self, node: NodeId) -> Option<bool> {
+        self.world.hosts[node.index()].process.as_ref().unwrap().lacks_notes
+    }
+
+    /// Leaves the node stopped.
+    fn lose_volume(&mut self, node: NodeId, volume: VolumeRef) {
+        self.world.act(Action::Stop(node, Stop::Terminate));
+        let folder = self.world.host(node).disk.folder().subfolder("fleet-notes").unwrap();
+        let names = folder.list().unwrap().into_iter();
+        let prefix = format!("{}-", volume.height);
+        names.filter(|it| it.starts_with(&prefix)).for_each(|it| folder.remove(&it).unwrap());
     }
 
     fn has_sound(&self, node: NodeId, volumes: &[VolumeRef]) -> bool {
