@@ -121,7 +121,7 @@ impl Prover<'_> {
         self.stand_in(unfiled, &chains, true);
         // The notaries' list of lags does not tell whose chains are of no use.
         let times = [window.from, window.to];
-        let unnoted = fleet.chains.is_none().then(|| chains.unnoted(times)).unwrap_or_default();
+        let unnoted = if fleet.chains.is_none() { chains.unnoted(times) } else { Vec::new() };
         Some(chains.senders(receiver, table, window.to).dedup().chain(unnoted).collect())
     }
 

@@ -257,6 +257,10 @@ impl Asker {
             let mut inquiry = walker
                 .walk(cluster.clone(), chosen, &question, budget, &mut tell, outlet.clone())
                 .await;
+            // Notaries forget the pages that only an earlier seal leads to.
+            if let Some(slow) = inquiry.as_ref().ok().filter(|it| it.walk().has_lacked_notes()) {
+                pinned.release(slow.seal());
+            }
             let may_improve =
                 |it: &Inquiry| pinned.release_for(&it.answer, it.seal(), &newest, &cluster);
             if inquiry.as_ref().is_ok_and(may_improve) && budget.allows_another_attempt() {

@@ -109,9 +109,13 @@ impl Pinned {
         let lacks_notes = answer.missing.iter().any(|gap| gap.reason == NOTES_WITHHELD);
         let has_news = has_news || lacks_notes && used.height() < newest.height();
         if has_news {
-            self.0.lock().retain(|it| it.seal.time() > used.time());
+            self.release(used);
         }
         has_news
+    }
+
+    pub fn release(&self, used: &Certified) {
+        self.0.lock().retain(|it| it.seal.time() > used.time());
     }
 }
 

@@ -4,6 +4,7 @@
 //! serves. That is a gap unless all of them are read and add up, and so no complete answer depends on who served what.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use foldhash::{HashMap, HashSet};
 use inquest_log::Read;
@@ -34,8 +35,9 @@ pub struct Lookups {
     pub is_offline: bool,
     read: Mutex<HashMap<Lookup, Arc<Reading>>>,
     lacking: Mutex<HashSet<Lookup>>,
-    /// What these still lack is a gap.
+    /// What these still lack is done without.
     asked: Mutex<HashSet<Lookup>>,
+    is_withheld: AtomicBool,
 }
 
 /// Why the log gives nothing. The nodes' own chains are then read.
@@ -69,6 +71,11 @@ impl Lookups {
             false => Reading::shared(lookup, &Either(pages, cluster.fleet_pages()), memo)?,
         };
         Ok(self.read.lock().entry(lookup.clone()).or_insert(found).clone())
+    }
+
+    /// Whether it has had to do without a page.
+    pub fn has_lacked_pages(&self) -> bool {
+        self.is_withheld.load(Relaxed)
     }
 
     pub fn readings(&self) -> Vec<Arc<Reading>> {
@@ -159,6 +166,7 @@ impl Prover<'_> {
         match read().or_else(waited) {
             Ok(found) => Some(Some(found).filter(|it| it.is_covered).ok_or(Unfiled::Earlier)),
             Err(_) if is_final() => {
+                own.is_withheld.store(true, Relaxed);
                 // This reads only the head, which would have told of a time that is too early.
                 let head = Lookup { topics: Vec::new(), from: Time(0), to: Time(0), ..lookup };
                 let is_known = cluster.rosters().has_format(0, Format::Fifth)
