@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use inquest_roster::{NodeId, Rosters, Signed};
+use inquest_roster::{NodeId, Rosters, Signed, Time};
 
 use crate::ledger::{Changes, Tip, sealed_blocks};
 use crate::{Admission, Holding, Report};
@@ -33,6 +33,12 @@ impl Offers {
             self.waiting += 1;
         }
         new
+    }
+
+    /// The time of a node's newest head, whether or not that has been checked.
+    pub fn closed(&self, node: NodeId) -> Option<Time> {
+        let unchecked = self.unchecked.get(&node).into_iter().flatten().map(|(_, report)| report);
+        unchecked.chain(self.heads.get(&node)).map(|it| it.head.body.closed).max()
     }
 
     pub fn is_full(&self) -> bool {

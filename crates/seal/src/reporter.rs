@@ -14,7 +14,7 @@ use crate::fleet_notes::NewHead;
 use crate::intervals::Intervals;
 use crate::ledger::{MAX_HOLDERS, takes_loss};
 use crate::lots::Lots;
-use crate::{Admission, Holding, Message, Milestone, Report};
+use crate::{Admission, Holding, Message, Milestone, Report, backlog};
 
 /// Reports to two notaries drawn by lot. If seals go by without its head, it reports to its whole
 /// [`Circle`] for a while, so that one of them is correct, and then settles on a pair of them that has answered.
@@ -61,6 +61,8 @@ pub struct Reporter {
     /// The last that each other node has left here.
     deposits: BTreeMap<NodeId, Box<Signed<Milestone>>>,
     inquiry: Option<Inquiry>,
+    /// The lot that gives its turn to bring notes after a stall.
+    turn: u64,
 }
 
 #[derive(Debug)]
@@ -91,6 +93,7 @@ impl Reporter {
     pub fn new(signer: Signer, rosters: Rosters) -> Self {
         Self {
             circle: Circle::new(Lots::new("reporter", &signer), rosters.duties().notaries()),
+            turn: Lots::new("turn", &signer).draw(),
             signer,
             rosters,
             carriers: Vec::new(),
@@ -128,6 +131,7 @@ impl Reporter {
         mut holders: Vec<NodeId>,
         out: &mut Vec<ReporterOutput>,
     ) {
+        let notes = notes.filter(|notes| !self.holds_back(notes, &head.body, now));
         holders.truncate(MAX_HOLDERS);
         holders.sort_unstable();
         let named = self.row().is_some_and(|row| row.holders.starts_with(&holders));
@@ -148,6 +152,17 @@ impl Reporter {
         self.newest = Some(Arc::new(Report { head, extension, holding, notes }));
         self.send_at = Some(self.sent_at.plus_ms(self.intervals().batch_ms()));
         self.tick(now, out);
+    }
+
+    /// Whether these notes wait for their turn. See [`backlog`].
+    fn holds_back(&self, notes: &NotesProof, head: &Head, now: Time) -> bool {
+        let Some((latest, row)) = self.latest.as_ref().zip(self.row()) else { return false };
+        let Some(summary) = &latest.header.summary else { return false };
+        let is_stalled = now.ms_since(self.shown_at) > Row::LATE_MS;
+        let sealing_ms =
+            if is_stalled { 0 } else { latest.header.time.ms_since(summary.sealing_since) };
+        !NotesProof::can_bind((&row.head.body, row.notes.as_ref()), head)
+            && sealing_ms < backlog::turn_ms(notes.bytes(), self.rosters.latest(), self.turn)
     }
 
     /// Someone waits for the seal of the last head that was reported.

@@ -1,7 +1,7 @@
 //! Reports on their way into a seal, and the watch on a leader that leaves them out.
 //!
 //! A node reports to two notaries, which pass its head to the leader. If two seals go by without
-//! it, they show it to every notary. Each passes it on too, and then refuses a proposal that lacks
+//! it, they show it to every notary. A few pass it on at once, and the rest after the next seal. Each then refuses a proposal that lacks
 //! it, which ends that leader's term. So do complaints from a third of the notaries.
 
 use std::collections::BTreeMap;
@@ -21,8 +21,8 @@ pub(crate) struct Reports {
     direct: BTreeMap<NodeId, Direct>,
     /// Reports that build on a seal which their node has seen, and this notary not yet.
     premature: BTreeMap<NodeId, Arc<Report>>,
-    /// By the notary that complained, with the time when the leader was told.
-    watched: BTreeMap<NodeId, (Arc<Report>, Time)>,
+    /// By the notary that complained, with the time when this one told the leader, once it has.
+    watched: BTreeMap<NodeId, (Arc<Report>, Option<Time>)>,
     /// When each notary last complained about the present leader.
     complained: BTreeMap<NodeId, Time>,
     /// Whether the seals lack many notes, and the present leader has left out some that it was sent.
@@ -89,28 +89,35 @@ impl Reports {
         }
         self.complained.clear();
         self.are_notes_left_out = false;
-        self.watched.values_mut().for_each(|(_, since)| *since = now);
+        self.watched.values_mut().for_each(|(_, since)| *since = None);
         let direct: Vec<_> = self.direct.values_mut().map(Direct::forward).collect();
-        self.watched().chain(direct).collect()
+        [self.watched_for_leader(now), direct].concat()
     }
 
-    pub fn watched(&self) -> impl Iterator<Item = Arc<Report>> {
-        self.watched.values().map(|(report, _)| report.clone())
+    /// All that notaries have complained about, each report once.
+    pub fn watched_for_leader(&mut self, now: Time) -> Vec<Arc<Report>> {
+        let mut all = Vec::from_iter(self.watched.values_mut().map(|(report, told_at)| {
+            told_at.get_or_insert(now);
+            report.clone()
+        }));
+        all.sort_by_key(|it| (it.head.signer, it.head.body.blocks));
+        all.dedup();
+        all
     }
 
-    /// Takes one complaint at a time from each notary. Returns whether the leader must be told.
+    /// Takes one complaint at a time from each notary. Returns whether it is new.
     pub fn watch(
         &mut self,
         notary: NodeId,
         report: &Arc<Report>,
-        tip: &Tip,
-        rosters: &Rosters,
+        (tip, rosters): (&Tip, &Rosters),
         now: Time,
+        told_at: Option<Time>,
     ) -> Result<bool, Forged> {
         self.complained.insert(notary, now);
         let new = !self.watched.contains_key(&notary) && check(report, tip, rosters)?;
         if new {
-            self.watched.insert(notary, (report.clone(), now));
+            self.watched.insert(notary, (report.clone(), told_at));
         }
         Ok(new)
     }
@@ -122,7 +129,8 @@ impl Reports {
 
     /// Whether `table` lacks a report that the leader was sent before `told_by`.
     pub fn left_out_of(&self, table: &Table, tip: &Tip, told_by: Time) -> bool {
-        let mut due = self.watched.values().filter(|(_, since)| *since <= told_by);
+        let mut due =
+            self.watched.values().filter(|(_, since)| since.is_some_and(|it| it <= told_by));
         due.any(|(report, _)| {
             let unsealed = sealed_blocks(table, report.head.signer) < report.head.body.blocks;
             unsealed && tip.takes_head_of(report) || lacks_holding(table, report)

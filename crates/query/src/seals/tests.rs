@@ -161,11 +161,13 @@ async fn status_says_to_recover_when_every_notary_is_empty() {
 /// Every seal is old, as in an overloaded fleet. One notary that has gone on may be a liar.
 #[tokio::test]
 async fn status_does_not_say_to_recover_for_a_notary_that_is_only_behind() {
-    for (ahead, needs_recovery) in [(6, false), (1, true)] {
+    for (ahead, (height, time), needs_recovery) in
+        [(6, (8, 3_009), false), (6, (5, 9), false), (1, (8, 3_009), true)]
+    {
         let mut stage = Stage::new(7).await;
         let (notaries, halt) =
             (stage.notaries(), Some(Halt::AwaitsTable { height: 5, time: Time(9) }));
-        stage.start(&notaries[..ahead], &Script::having(&stage.seal(8, Time(3_009))));
+        stage.start(&notaries[..ahead], &Script::having(&stage.seal(height, Time(time))));
         stage
             .start(&notaries[ahead..], &Script { halt, ..Script::having(&stage.seal(4, Time(8))) });
         let fleet = stage.asker().status().await.unwrap();

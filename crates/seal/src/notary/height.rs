@@ -1,6 +1,6 @@
 //! What a notary knows about the seal in the making.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -22,6 +22,8 @@ pub(super) struct Height {
     pub committee: Committee,
     pub intervals: Intervals,
     pub round: Round,
+    /// That of the round which made the last seal.
+    pub last_backlog_ms: u64,
     /// Never less than the round's number.
     pub wished: u32,
     /// The quorum of prevotes from the latest round that is known to have one.
@@ -36,8 +38,8 @@ pub(super) struct Height {
     pub fetches: BTreeMap<Item, (Time, usize)>,
     /// How often it has tried to catch up without a whole ledger.
     pub certificate_asks: u32,
-    /// What other notaries wait for from this one.
-    pub wants: BTreeMap<NodeId, BTreeSet<Item>>,
+    /// What other notaries wait for from this one, and since when.
+    pub wants: BTreeMap<NodeId, BTreeMap<Item, Time>>,
 }
 
 pub(super) struct Round {
@@ -45,6 +47,8 @@ pub(super) struct Round {
     pub leader: NodeId,
     pub relays: Vec<NodeId>,
     pub began: Time,
+    /// See [`backlog`](crate::backlog). It is set when the round begins, and again by its proposal.
+    pub backlog_ms: u64,
     /// When to wish for the next round.
     pub give_up_at: Time,
     /// The latest that a proposal can put that off.
@@ -86,6 +90,7 @@ impl Height {
             round: Round::new(&committee, intervals, 0, now),
             committee,
             intervals,
+            last_backlog_ms: 0,
             wished: 0,
             lock: None,
             decision: None,
@@ -170,6 +175,7 @@ impl Round {
             leader,
             relays: committee.relays(leader),
             began: now,
+            backlog_ms: 0,
             give_up_at: now.plus_ms(due_ms + intervals.propose_ms(number)),
             ends_at: now.plus_ms(length_ms),
             repeats: 0,

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inquest_check::seal::{Header, Summary, Vote};
+use inquest_check::seal::{Header, Row, Summary, Vote};
 use inquest_roster::{Hash, NodeId, Signed, Time};
 
 use super::Notary;
+use super::height::Height;
 use crate::ledger::{Changes, Draft, hash_changes};
 use crate::tally::{Tallied, Tally};
 use crate::{Message, Proposal, Quorum, Report, vrf};
@@ -63,6 +64,10 @@ impl Notary {
         if self.is_seated() && !self.may_vote() {
             return self.give_up();
         }
+        if self.awaits_reports() {
+            self.height.round.propose_at = Some(now.plus_ms(self.height.intervals.gather_ms()));
+            return;
+        }
         let (header, prevotes) = match &self.height.lock {
             Some(lock) => (lock.header.clone(), Some(lock.votes.clone())),
             None => match self.compose() {
@@ -81,6 +86,20 @@ impl Notary {
         if let Some(changes) = changes {
             self.send_to_relays(&Message::Changes(changes));
         }
+    }
+
+    /// Whether a seal would pass by a node whose report has probably just been held up by a backlog.
+    fn awaits_reports(&self) -> bool {
+        let Height { round, intervals, lock, .. } = &self.height;
+        let (horizon, due) =
+            (self.tip.header().horizon, self.cluster_time().minus_ms(intervals.grace_ms()));
+        let is_missed = |row: &Row| {
+            let (node, sealed) = (row.head.signer, row.head.body.closed);
+            (horizon..due).contains(&sealed) && self.offers.closed(node) < Some(due)
+        };
+        lock.is_none()
+            && self.now.steady.ms_since(round.began) < self.gathering_ms()
+            && self.tip.table().rows().any(is_missed)
     }
 
     pub(super) fn on_vote(&mut self, from: NodeId, vote: Signed<Vote>) {

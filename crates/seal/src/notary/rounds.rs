@@ -14,7 +14,9 @@ use super::Notary;
 use super::height::{Height, Round};
 use crate::ledger::{Changes, Tip};
 use crate::saved::Entry;
-use crate::{Item, Message};
+use crate::{Item, Message, backlog};
+
+const MAX_GATHERING_MS: u64 = 2_000;
 
 impl Notary {
     pub(super) fn on_wish(&mut self, from: NodeId, height: u64, round: u32) {
@@ -69,7 +71,22 @@ impl Notary {
         let Height { wished, round, .. } = &self.height;
         let is_voting = round.proposal.is_some() && *wished == round.number;
         let disks_ms = if is_voting { self.slow_disks.allowance_ms } else { 0 };
-        round.give_up_at.plus_ms(disks_ms + self.busy_ms())
+        // A dead leader must not cost all the time that a large seal takes to spread.
+        let backlog_ms = if is_voting { round.backlog_ms } else { self.gathering_ms() * 3 / 2 };
+        round.give_up_at.plus_ms(disks_ms + self.busy_ms() + backlog_ms)
+    }
+
+    /// How much longer than usual a leader may wait for reports. They are large before a large seal,
+    /// and queue behind its changes after it.
+    pub(super) fn gathering_ms(&self) -> u64 {
+        (self.height.round.backlog_ms.max(self.height.last_backlog_ms) / 2).min(MAX_GATHERING_MS)
+    }
+
+    /// Works out the allowance for a seal of that time.
+    pub(super) fn weigh_backlog(&mut self, time: Time) {
+        let roster = self.rosters.version(self.height.roster_version);
+        self.height.round.backlog_ms =
+            roster.map_or(0, |it| backlog::allowance_ms(self.tip.table(), it, time));
     }
 
     pub(super) fn keep_time(&mut self) {
@@ -134,6 +151,7 @@ impl Notary {
         self.out.fleet_logs.extend(tip.fleet_log.clone());
         let next = Height::after(&tip, &self.rosters, self.now.steady);
         let last = std::mem::replace(&mut self.height, next);
+        self.height.last_backlog_ms = last.round.backlog_ms;
         let followed = changes.is_some();
         let before = std::mem::replace(&mut self.tip, tip);
         (self.tip_changes, self.current) = (changes, true);
@@ -168,8 +186,9 @@ impl Notary {
         let (now, intervals, header) =
             (self.cluster_time(), self.height.intervals, self.tip.header());
         let allowance_ms = self.slow_disks.allowance_ms + self.congestion.allowance_ms;
-        let age_ms =
-            now.minus_ms(self.slow_disks.allowance_ms + self.busy_ms()).ms_since(header.time);
+        let age_ms = now
+            .minus_ms(self.slow_disks.allowance_ms + self.busy_ms() + self.height.last_backlog_ms)
+            .ms_since(header.time);
         let round = &mut self.height.round;
         round.ends_at = round.ends_at.minus_ms(age_ms);
         round.give_up_at = round.give_up_at.min(round.ends_at);
@@ -192,6 +211,7 @@ impl Notary {
     }
 
     fn begin_round(&mut self) {
+        self.weigh_backlog(self.cluster_time());
         self.plan_proposal();
         self.skip_if_unsafe();
         let leader = self.height.round.leader;

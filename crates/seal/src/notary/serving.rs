@@ -8,6 +8,8 @@ use super::Notary;
 use crate::{Admission, Message, Milestone, Report, WitnessedRow};
 
 const MAX_REPORTS_PER_MESSAGE: usize = 64;
+/// How many notaries, on average, pass a complaint on at once. The rest do so if the next seal lacks it too.
+const MESSENGERS: u64 = 12;
 const MAX_OVERDUE_WAIT_MS: u64 = 8_000;
 
 impl Notary {
@@ -49,9 +51,13 @@ impl Notary {
     }
 
     pub(super) fn on_overlooked(&mut self, from: NodeId, report: &Arc<Report>) {
-        match self.reports.watch(from, report, &self.tip, &self.rosters, self.now.steady) {
-            Ok(true) => self.pass_on(vec![report.clone()]),
-            Ok(false) => {}
+        let is_drawn =
+            self.lots.draw() % (self.height.committee.notaries.len() as u64) < MESSENGERS;
+        let told_at = is_drawn.then_some(self.now.steady);
+        match self.reports.watch(from, report, (&self.tip, &self.rosters), self.now.steady, told_at)
+        {
+            Ok(true) if is_drawn => self.pass_on(vec![report.clone()]),
+            Ok(_) => {}
             Err(_) => self.shun(from),
         }
         if self.reports.complainers(self.now.steady) >= self.height.committee.blocking() {
@@ -113,7 +119,8 @@ impl Notary {
         for (from, (node, after)) in std::mem::take(&mut self.row_asks) {
             self.serve_row(from, node, after);
         }
-        let (intervals, busy_ms) = (self.height.intervals, self.busy_ms());
+        let (intervals, busy_ms) =
+            (self.height.intervals, self.busy_ms() + self.height.last_backlog_ms);
         let overlooked = self.reports.sealed(&self.tip, intervals, busy_ms, self.now.steady);
         for (node, report) in self.reports.take_premature() {
             self.on_report(node, report);
@@ -124,7 +131,8 @@ impl Notary {
         if let Some(report) = overlooked {
             self.broadcast(&Message::Overlooked(report));
         }
-        self.pass_on(self.reports.watched().collect());
+        let watched = self.reports.watched_for_leader(self.now.steady);
+        self.pass_on(watched);
         self.pass_on_admissions();
         self.forward_soon();
     }

@@ -79,7 +79,8 @@ impl Notary {
                 Some(message) => self.send(from, message),
                 None => {
                     let wants = self.height.wants.entry(from).or_default();
-                    wants.extend((wants.len() < MAX_WANTS).then_some(item));
+                    let has_room = wants.len() < MAX_WANTS || wants.contains_key(&item);
+                    wants.extend(has_room.then_some((item, self.now.steady)));
                 }
             }
         } else if height < self.height.number {
@@ -89,8 +90,11 @@ impl Notary {
 
     pub(super) fn serve_wants(&mut self) {
         for (notary, mut items) in std::mem::take(&mut self.height.wants) {
-            items.retain(|&item| {
-                self.held(item).map(|message| self.send(notary, message)).is_none()
+            items.retain(|&item, since| {
+                // By then it has asked another, and a second copy would only hold up the rest.
+                let is_given_up = matches!(item, Item::Changes(_))
+                    && self.now.steady.ms_since(*since) > 2 * self.wait_ms(item);
+                !is_given_up && self.held(item).map(|message| self.send(notary, message)).is_none()
             });
             if !items.is_empty() {
                 self.height.wants.insert(notary, items);
@@ -104,7 +108,7 @@ impl Notary {
             return;
         }
         let pushed = self.height.round.relays.contains(&self.me());
-        let wait_ms = if pushed { self.hedge_ms() } else { 0 };
+        let wait_ms = if pushed { self.wait_ms(item) } else { 0 };
         self.height.fetches.insert(item, (self.now.steady.plus_ms(wait_ms), 0));
     }
 
@@ -118,7 +122,7 @@ impl Notary {
         let now = self.now.steady;
         let due = self.height.fetches.iter().filter(|(_, (at, _))| *at <= now);
         for (item, tries) in due.map(|(&item, &(_, tries))| (item, tries)).collect::<Vec<_>>() {
-            let wait_ms = self.hedge_ms() * (1 + (tries / RELAY_TRIES).min(8) as u64);
+            let wait_ms = self.wait_ms(item) * (1 + (tries / RELAY_TRIES).min(8) as u64);
             self.height.fetches.insert(item, (now.plus_ms(wait_ms), tries + 1));
             if let Some(source) = self.source(tries).filter(|&source| source != self.me()) {
                 self.send(source, Message::Want { height: self.height.number, item });
@@ -129,6 +133,12 @@ impl Notary {
     /// How long to wait for one source before asking another.
     pub(super) fn hedge_ms(&self) -> u64 {
         self.height.intervals.hedge_ms() + self.busy_ms() / 4
+    }
+
+    /// The same for an item. Only the changes grow with a backlog, but they hold up what follows them.
+    fn wait_ms(&self, item: Item) -> u64 {
+        let share = if matches!(item, Item::Changes(_)) { 3 } else { 16 };
+        self.hedge_ms() + self.height.round.backlog_ms / share
     }
 
     fn source(&mut self, tries: usize) -> Option<NodeId> {

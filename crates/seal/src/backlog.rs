@@ -1,0 +1,46 @@
+//! What keeps the seals after a stall from taking as long as the stall did.
+//!
+//! Each report grows with the blocks that it brings, so after a stall a seal is many times its usual
+//! size. Under the usual timeouts, every leader would be replaced while it was still sending, and every
+//! notary would ask for several more copies. The stall would then make the next seal larger still.
+//!
+//! So a seal gets time for the blocks whose headers it can check. After a longer stall the notes of those
+//! blocks count for nothing anyway: heads then go without them, and the nodes take turns to bring them.
+
+use inquest_check::seal::{Row, Table};
+use inquest_roster::{Roster, Time};
+
+use crate::intervals::Intervals;
+
+/// A seal checks the headers of about this much of a log.
+const MAX_AGE_MS: u64 = 32_000;
+/// From this many nodes on, a seal may take half a second for each second that it catches up on. It never
+/// gets more, so a leader that uses up its time leaves a smaller backlog than it found.
+const LARGE_FLEET: u64 = 600;
+
+/// How fast a fleet brings the notes that a stall has held back.
+const NOTES_BYTES_PER_MS: u64 = 500;
+
+/// How much longer than usual the seal after `table` may take, if it is made at `time`.
+///
+/// It goes by the mean age of the heads, to which liars and dead nodes add less than a usual round.
+pub(crate) fn allowance_ms(table: &Table, roster: &Roster, time: Time) -> u64 {
+    let is_expected = |row: &&Row| {
+        roster.is_active(row.head.signer) && row.cut_off.last().is_none_or(|it| it.until.is_some())
+    };
+    let age_ms = |row: &Row| time.ms_since(row.head.body.closed).min(MAX_AGE_MS);
+    let nodes = (roster.nodes.len() as u64).max(1);
+    let mean_ms = table.rows().filter(is_expected).map(age_ms).sum::<u64>() / nodes;
+    let intervals = Intervals::of(roster);
+    let usual_ms = intervals.lag_ms() + intervals.stale_ms();
+    mean_ms.saturating_sub(usual_ms) * nodes.min(LARGE_FLEET) / LARGE_FLEET / 2
+}
+
+/// For how long seals must have come again, before a node with this `lot` brings notes of that size.
+pub(crate) fn turn_ms(notes_bytes: usize, roster: &Roster, lot: u64) -> u64 {
+    let all_ms = (notes_bytes * roster.nodes.len()) as u64 / NOTES_BYTES_PER_MS;
+    match all_ms > Intervals::of(roster).batch_ms() {
+        true => 1 + u64::from(lot as u16) * all_ms / u64::from(u16::MAX),
+        false => 0,
+    }
+}
