@@ -7,7 +7,7 @@
 //! So a seal gets time for the blocks whose headers it can check. After a longer stall the notes of those
 //! blocks count for nothing anyway: heads then go without them, and the nodes take turns to bring them.
 
-use inquest_check::seal::{Row, Table};
+use inquest_check::seal::{Header, Row, Table};
 use inquest_roster::{Roster, Time};
 
 use crate::intervals::Intervals;
@@ -19,7 +19,7 @@ const MAX_AGE_MS: u64 = 32_000;
 const LARGE_FLEET: u64 = 600;
 
 /// How fast a fleet brings the notes that a stall has held back.
-const NOTES_BYTES_PER_MS: u64 = 500;
+const NOTES_BYTES_PER_SEAL: u64 = 256 << 10;
 
 /// How much longer than usual the seal after `table` may take, if it is made at `time`.
 ///
@@ -36,11 +36,31 @@ pub(crate) fn allowance_ms(table: &Table, roster: &Roster, time: Time) -> u64 {
     mean_ms.saturating_sub(usual_ms) * nodes.min(LARGE_FLEET) / LARGE_FLEET / 2
 }
 
-/// For how long seals must have come again, before a node with this `lot` brings notes of that size.
-pub(crate) fn turn_ms(notes_bytes: usize, roster: &Roster, lot: u64) -> u64 {
-    let all_ms = (notes_bytes * roster.nodes.len()) as u64 / NOTES_BYTES_PER_MS;
-    match all_ms > Intervals::of(roster).batch_ms() {
-        true => 1 + u64::from(lot as u16) * all_ms / u64::from(u16::MAX),
-        false => 0,
+/// When a node brings the notes that a stall has held back. It goes by seals and not by time, so that
+/// slow seals do not grow.
+pub(crate) struct Turn {
+    lot: u16,
+    /// Since when seals have come without an outage, and the height of the first of them.
+    resumed: (Time, u64),
+}
+
+impl Turn {
+    pub fn new(lot: u64) -> Self {
+        Self { lot: lot as u16, resumed: (Time(0), 0) }
+    }
+
+    pub fn note_seal(&mut self, header: &Header, roster: &Roster) {
+        let since = header.summary.as_ref().map_or(Time(0), |it| it.sealing_since);
+        if since != self.resumed.0 {
+            let seals = header.time.ms_since(since) / Intervals::of(roster).seal_ms;
+            self.resumed = (since, header.height.saturating_sub(seals));
+        }
+    }
+
+    /// `height` is that of the last seal, or None during a stall. It takes all nodes' notes to be of this size.
+    pub fn has_come(&self, notes_bytes: usize, height: Option<u64>, roster: &Roster) -> bool {
+        let all = (notes_bytes * roster.nodes.len()) as u64 / NOTES_BYTES_PER_SEAL;
+        let own = all * u64::from(self.lot) / u64::from(u16::MAX);
+        all == 0 || height.is_some_and(|height| height.saturating_sub(self.resumed.1) > own)
     }
 }

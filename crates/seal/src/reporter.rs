@@ -8,13 +8,14 @@ use inquest_log::notes::NotesProof;
 use inquest_log::{Extension, Head};
 use inquest_roster::{Format, Incarnation, NodeId, Rosters, Signed, Signer, Time};
 
+use crate::backlog::Turn;
 use crate::circle::{CIRCLE, Circle};
 use crate::continuity::{DEPOSIT_EVERY, Inquiry};
 use crate::fleet_notes::NewHead;
 use crate::intervals::Intervals;
 use crate::ledger::{MAX_HOLDERS, takes_loss};
 use crate::lots::Lots;
-use crate::{Admission, Holding, Message, Milestone, Report, backlog};
+use crate::{Admission, Holding, Message, Milestone, Report};
 
 /// Reports to two notaries drawn by lot. If seals go by without its head, it reports to its whole
 /// [`Circle`] for a while, so that one of them is correct, and then settles on a pair of them that has answered.
@@ -61,8 +62,7 @@ pub struct Reporter {
     /// The last that each other node has left here.
     deposits: BTreeMap<NodeId, Box<Signed<Milestone>>>,
     inquiry: Option<Inquiry>,
-    /// The lot that gives its turn to bring notes after a stall.
-    turn: u64,
+    turn: Turn,
 }
 
 #[derive(Debug)]
@@ -93,7 +93,7 @@ impl Reporter {
     pub fn new(signer: Signer, rosters: Rosters) -> Self {
         Self {
             circle: Circle::new(Lots::new("reporter", &signer), rosters.duties().notaries()),
-            turn: Lots::new("turn", &signer).draw(),
+            turn: Turn::new(Lots::new("turn", &signer).draw()),
             signer,
             rosters,
             carriers: Vec::new(),
@@ -154,15 +154,13 @@ impl Reporter {
         self.tick(now, out);
     }
 
-    /// Whether these notes wait for their turn. See [`backlog`].
+    /// Whether these notes wait for their [`Turn`].
     fn holds_back(&self, notes: &NotesProof, head: &Head, now: Time) -> bool {
-        let Some((latest, row)) = self.latest.as_ref().zip(self.row()) else { return false };
-        let Some(summary) = &latest.header.summary else { return false };
-        let is_stalled = now.ms_since(self.shown_at) > Row::LATE_MS;
-        let sealing_ms =
-            if is_stalled { 0 } else { latest.header.time.ms_since(summary.sealing_since) };
-        !NotesProof::can_bind((&row.head.body, row.notes.as_ref()), head)
-            && sealing_ms < backlog::turn_ms(notes.bytes(), self.rosters.latest(), self.turn)
+        let height = (now.ms_since(self.shown_at) <= Row::LATE_MS).then(|| self.height());
+        let is_late = |row: &Row| !NotesProof::can_bind((&row.head.body, row.notes.as_ref()), head);
+        self.rosters.format() >= Format::Fifth
+            && self.row().is_some_and(is_late)
+            && !self.turn.has_come(notes.bytes(), height, self.rosters.latest())
     }
 
     /// Someone waits for the seal of the last head that was reported.
@@ -452,6 +450,7 @@ impl Reporter {
         let pace_ms = time.ms_since(self.time()) / height.abs_diff(self.height()).max(1);
         (self.latest, self.rows_due_from, self.repeats) = (Some(excerpt.clone()), Some(from), 0);
         self.shown_at = now;
+        self.turn.note_seal(&excerpt.header, self.rosters.latest());
         out.push(ReporterOutput::Sealed {
             header: Box::new(excerpt.header.clone()),
             row: excerpt.row.clone(),
