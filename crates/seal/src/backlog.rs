@@ -18,8 +18,10 @@ const MAX_AGE_MS: u64 = 32_000;
 /// gets more, so a leader that uses up its time leaves a smaller backlog than it found.
 const LARGE_FLEET: u64 = 600;
 
-/// How fast a fleet brings the notes that a stall has held back.
-const NOTES_BYTES_PER_SEAL: u64 = 256 << 10;
+/// The notes that a stall has held back add this much to a seal for each node, which is about a third,
+/// and at least what a fleet of 200 would.
+const NOTES_BYTES_PER_NODE: usize = 384;
+const FEWEST_NODES: usize = 200;
 
 /// How much longer than usual the seal after `table` may take, if it is made at `time`.
 ///
@@ -59,7 +61,8 @@ impl Turn {
 
     /// `height` is that of the last seal, or None during a stall. It takes all nodes' notes to be of this size.
     pub fn has_come(&self, notes_bytes: usize, height: Option<u64>, roster: &Roster) -> bool {
-        let all = (notes_bytes * roster.nodes.len()) as u64 / NOTES_BYTES_PER_SEAL;
+        let nodes = roster.nodes.len();
+        let all = (notes_bytes * nodes / (NOTES_BYTES_PER_NODE * nodes.max(FEWEST_NODES))) as u64;
         let own = all * u64::from(self.lot) / u64::from(u16::MAX);
         all == 0 || height.is_some_and(|height| height.saturating_sub(self.resumed.1) > own)
     }

@@ -60,7 +60,7 @@ fn the_large_seal_after_a_short_stall_passes_nobody_by() {
 
 #[test]
 fn the_first_seal_after_a_long_stall_is_small_and_the_notes_follow() {
-    let it = come_back(200, 9, 90_000, 25_000);
+    let it = come_back(200, 9, 90_000, 35_000);
     assert!(it.took_ms < 5_000 && it.overdue == 0 && it.without_notes == 0, "{it:?}");
 }
 
