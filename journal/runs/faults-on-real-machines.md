@@ -28,7 +28,7 @@ No correct node was called a liar, and no complete answer changed. The checker a
 
 **Three sites do not survive the loss of one beside a liar.** The committee had 16 notaries, and a seal takes 11. Each cut left exactly 11, of which one or more lied. With no liar, those 11 sealed on.
 That follows from the arithmetic, and no timeout mends it. With `n` notaries and `f` liars, a quorum is over `(n + f) / 2`. For two sites to hold a quorum of correct notaries whatever the liars do, `n` must exceed `9f`.
-At 2,400 nodes that is 1,081 notaries where there are 397, and the leader's signatures already limit the fleet's size. We did not build that. The 397 have a quorum of 259, so two sites of three would have about six votes to spare. That was not run.
+At 2,400 nodes that is 1,081 notaries where there are 397, and the leader's signatures already limit the fleet's size. We did not build that. That bound is for the smallest safe quorum. The product's is `2n/3 + 1`, or 265 of the 397, and not 259 as this report first said. So two sites of three have no vote to spare, or lack one, with no liar and at any size.
 
 **Questions over three sites.** `lab bench incident --qps 10 --seconds 20 --window-s 20` had a p50 of 375 ms and a p99 of 1.8 s, against a goal of 1.5 s, with no wrong answer. The slowest had 20 round trips.
 

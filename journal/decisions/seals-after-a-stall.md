@@ -1,0 +1,45 @@
+# The seals after a stall
+
+## The problem
+
+[A stall made the next seals large, and they made the stall longer.](../bugs/sealing-did-not-come-back-with-its-quorum.md) A seal's changes go from the leader to 19 relays, and from each to 20 notaries, so they cross about 40 links in turn.
+After 30 s on 2,400 nodes they have over 10 MB.
+
+The seal's test fleet shows the same on slow links. `come_back` in `seal/tests/stalls.rs` pauses two fifths of the notaries. A cell has the time until the horizon was within 10 s for good, the most nodes that a seal passed by, and the megabytes sent.
+Each is one seed, on 200 nodes.
+
+## What each change gained
+
+| link, pause | before | all changes | all but the time for the backlog | all but the notes in turns |
+|---|---|---|---|---|
+| 6 MB/s, 24 s | 4.8 s, 53, 264 | 2.8 s, 0, 162 | 2.8 s, 69, 244 | 2.8 s, 0, 164 |
+| 4 MB/s, 24 s | 5.3 s, 126, 326 | 6.8 s, 0, 218 | 7.3 s, 147, 293 | 6.8 s, 0, 219 |
+| 4 MB/s, 45 s | 6.5 s, 170, 588 | 3.5 s, 3, 300 | 1.5 s, 0, 304 | 17.8 s, 0, 425 |
+| 6 MB/s, 120 s | 58.5 s, 200, 2,859 | 4.0 s, 0, 491 | 3.0 s, 0, 441 | 34.3 s, 0, 1,063 |
+
+These runs ended 8 s after the horizon was back, and notes came at 1 MB/s. The last row then stalled again; see the wrong guesses.
+
+1. **A seal gets time for its backlog,** by the mean age of the last table's heads. All notaries work out the same, and liars add less than a usual round. The allowance is at most half the backlog, so a leader that uses it up leaves a smaller one.
+2. **A notary waits a third of that before it asks another relay.** Without this, 4 MB/s and 30 s took 22.8 s in place of 8.5, and twice the bytes. A relay also forgets a request that has been given up, which saved 5%.
+3. **A leader waits up to 2 s for reports that a seal would otherwise pass by.** Without it, 600 nodes were back in 4.5 s with 316 passed by, and with it in 7.8 s with none. Before all changes: 11.5 s and 196.
+4. **After over 32 blocks, heads go without their notes.** A seal cannot check that many headers, so such notes never entered the fleet's log anyway. The nodes then bring them in turns, which add about a third to each seal.
+5. **About twelve notaries pass a complaint on at once,** and the rest after the next seal. It made no difference in these runs, which have few complaints. It cuts the messages for one from 397 to 12.
+
+With 2,400 nodes at 40 MB/s and a pause of 45 s, the test fleet was back after 6.3 s, and the later seals passed by up to 30 nodes. That run had notes at 1 MB/s too, and ended before most had come.
+
+## Wrong guesses
+
+- **"Enough time for the large seal is the cure."** After 120 s it took 34 s, and after 45 s longer than before. The old code had got small seals by accident, since each new leader proposed with few reports.
+- **"Notes can come at a fixed rate."** At 1 MB/s, and at 256 KB a seal, they filled slow links and the sealing stalled again. The rate now goes by seals and by the fleet's size.
+- **"Notaries that ask for whole ledgers add much."** Holding that back while the changes are on their way changed nothing, and was dropped.
+
+## Not taken
+
+A bound on a seal's bytes leaves nodes out, and the next seal's horizon then passes them by. Holding the horizon for them is a change of the rules that notaries check, and needs a roster format.
+
+## What is left
+
+- None of this has been run on real machines.
+- A cold start of 2,400 nodes still has a seal that passes 1,528 by.
+- There are now five allowances for one timeout. The backlog's could replace `Patience` if it did not shrink with the fleet.
+- Changes still cross 40 links in turn. Pieces through all notaries would make that two.
