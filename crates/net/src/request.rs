@@ -139,6 +139,11 @@ pub enum Request {
 }
 
 impl Request {
+    /// Whether it may take seconds, and so gives way to others.
+    pub fn can_wait(&self) -> bool {
+        matches!(self, Self::Count(_)) || matches!(self, Self::Read(read) if read.can_wait)
+    }
+
     /// Whether it changes nothing at the node, and is of use to a question. A gateway passes on no other.
     pub(crate) fn only_reads(&self) -> bool {
         match self {
@@ -202,11 +207,6 @@ impl Request {
         const READ: u32 = 13;
         let ((variant, log), _) = postcard::take_from_bytes::<(u32, NodeId)>(encoded).ok()?;
         (variant == READ).then_some(log)
-    }
-
-    /// Whether it is part of a large question, and so gives way to others.
-    pub(crate) fn can_wait(&self) -> bool {
-        matches!(self, Self::Read(read) if read.can_wait)
     }
 }
 
@@ -332,6 +332,10 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    pub fn too_much_to_count() -> Self {
+        Self::Invalid("too much to count; narrow the window".into())
+    }
+
     /// What every release says to a request that it does not know.
     pub fn unreadable() -> Self {
         Self::Invalid(

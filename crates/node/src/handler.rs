@@ -242,7 +242,7 @@ impl RequestHandler {
         };
         match self.shelf.pages(request.head.signer).map(count) {
             Some(Ok(counts)) => Response::Counts(Box::new(counts)),
-            Some(Err(Unread::TooLarge)) => invalid("too much to count; narrow the window".into()),
+            Some(Err(Unread::TooLarge)) => Response::Refused(Refusal::too_much_to_count()),
             _ => invalid("this node has no sound copy of that part of the log".into()),
         }
     }

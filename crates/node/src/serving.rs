@@ -147,7 +147,7 @@ impl<'a> WorkerPool<'a> {
             {
                 return put_off(handler.clone(), call);
             }
-            (Request::Read(read), Some(patient)) if read.can_wait => {
+            (_, Some(patient)) if request.can_wait() => {
                 call.responder.give_way();
                 let queued = patient.calls.push(call.connection, call.request.len(), call);
                 return queued.unwrap_or_else(|call| refuse(call, Refusal::Busy));

@@ -120,8 +120,12 @@ impl<'a> Budget<'a> {
         let (mut received, checks) = (fetcher.received(), walk.progress());
         let held = |moved| memory::held(moved, walk.unpacked_bytes(), checks);
         let bytes = held(*received.borrow());
-        let is_large =
-            memory::is_large(bytes) || walk.is_wide() || lane.is_large() && checks > MANY_CHECKS;
+        let reads_much = !self.is_urgent && bytes > memory::MUCH_BYTES;
+        let is_large = memory::is_large(bytes)
+            || reads_much
+            || lane.has_used_much()
+            || walk.is_wide()
+            || lane.is_large() && checks > MANY_CHECKS;
         if is_large {
             lane.set_large();
         }
@@ -155,5 +159,43 @@ impl<'a> Budget<'a> {
     /// The memory of the last attempt, to be dropped together with its walk.
     pub fn take_share(&mut self) -> Share {
         std::mem::take(&mut self.share)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use inquest_check::{Cluster, Scope, Seal};
+    use inquest_net::Client;
+    use inquest_roster::{Format, Incarnation, NodeId, Signer, Time};
+
+    use super::*;
+    use crate::lane::Size;
+    use crate::scripted::{OPERATOR, found, key};
+    use crate::sources::Sources;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn a_question_that_has_kept_a_core_for_a_second_is_large() {
+        let (rosters, time) = (found(Format::LATEST, 1).await.1, Time::now());
+        let signer = Signer::new(key(0), &rosters, NodeId(0), Incarnation([1; 8]));
+        let seal = Seal::signed_by(&[signer], &rosters, 1, time, []).certify(&rosters).unwrap();
+        let scope = Scope { from: time, to: time, lookback_ms: 0 };
+        let question = Question { subject: Subject::Members, scope };
+        let cluster = Arc::new(Cluster::new(rosters.clone()).unwrap());
+        let walk = Walk::new(cluster, seal, question.clone()).unwrap();
+        let (budgets, lane) = (Budgets::default(), Lane::default());
+        let mut budget = budgets.open(&question, lane.clone());
+        let sources = Sources::new(Client::new(rosters, key(OPERATOR)));
+        let fetcher = Fetcher::new(sources, lane.clone(), budget.attempt().allowance);
+        for (work_ms, is_large) in [(0, false), (1_001, true)] {
+            let work = move |(): &mut ()| std::thread::sleep(Duration::from_millis(work_ms));
+            lane.run(Size::Bytes(1), (), work).await;
+            while lane.has_used_much() != is_large {
+                tokio::task::yield_now().await;
+            }
+            budget.make_room(&walk, &fetcher, &mut |_| {}).await.unwrap();
+            assert_eq!(lane.is_large(), is_large);
+        }
     }
 }

@@ -30,6 +30,8 @@ const LONG: usize = 14;
 /// A question leaves the first class once it has used this much, and each next one at so many times more.
 const FIRST_CLASS_US: u64 = 64_000;
 const CLASS_GROWTH: u64 = 8;
+/// A question that has kept cores for this long is large, however little it holds.
+const LARGE_US: u64 = 1_000_000;
 /// Enough to let the other threads go first, and little enough to make progress on a busy machine.
 const NICENESS: i32 = 8;
 
@@ -124,6 +126,11 @@ impl Lane {
     /// Whether the nodes should let other questions go first.
     pub fn is_large(&self) -> bool {
         self.0.is_large.load(Relaxed)
+    }
+
+    /// Whether it has used as much time on the cores as only a large question does.
+    pub fn has_used_much(&self) -> bool {
+        self.0.microseconds.load(Relaxed) > LARGE_US
     }
 
     pub fn set_large(&self) {

@@ -15,6 +15,8 @@ const MIB: u64 = 1 << 20;
 const SMALL_BYTES: u64 = 16 * MIB;
 /// The most that an ordinary question holds, and a large one that runs without a slot.
 const ORDINARY_BYTES: u64 = 256 * MIB;
+/// A lookup that holds this much goes on to keep a core for seconds.
+pub(super) const MUCH_BYTES: u64 = 32 * MIB;
 const SPARE_BYTES: u64 = 32 * MIB;
 /// The pool of ordinary questions, and that of large ones without a slot: on a small machine, and as a
 /// part of a larger one's memory.
