@@ -11,6 +11,7 @@ a window of over 100,000 changes of a derived table, the search for a receive, t
 A read of an observed table pages on until it has enough changes that were asked for. What stood at an instant is never cut. A read that is still cut is a gap,
 apart from the list of a `history`, which says "at least".
 
-**Test.** `observed::busy`, which sets the cap to 1, 2, 3 and 8. **Cost.** A question about a rare value of a busy table reads the whole window.
+**Test.** `observed::busy`, which sets the cap to 1, 2, 3 and 8. **Cost.** A question about a rare value of a busy table reads back to that value's last change.
+The first fix read on until it had 16,384 such changes. An independent test of it showed that `why` then took 30 s and ended in a gap, where 0.6.0 took 0.6 s.
 
 **Left.** The other caps of the searches have not been gone through. A gap for a fixed cap has `retry` false, since asking again gives the same.

@@ -21,6 +21,8 @@ use super::changes::{superseded, unsearched};
 use super::{Finding, Loss};
 use crate::log_check::MAX_LISTED;
 
+/// After so many reads, one change that was asked for is enough.
+const FEW_PAGES: usize = 8;
 /// How many of the latest records a search for last changes reads.
 const MAX_LAST: usize = 256;
 /// How many runs of a feed are told apart in one span. The time before them counts as unseen.
@@ -278,8 +280,11 @@ fn enough_versions(
     (from, to): (Time, Time),
 ) -> Read<(Vec<Version>, Option<Position>)> {
     let (keys, most) = (wanted.keys_only(), view.cluster.most_observed);
-    let (mut all, mut count) = (Vec::new(), 0);
+    let (mut all, mut count, mut pages) = (Vec::new(), 0, 0);
     loop {
+        pages += 1;
+        // Whoever gives a value wants its last change, and other keys may be busy without end.
+        let enough = if *wanted != keys || pages >= FEW_PAGES { 1 } else { most };
         let (page, cut_at) = versions(view, &keys, start..end, most)?.with_cut();
         for version in page.iter().filter(|_| cut_at.is_some() && from < to) {
             let observation = Observation::of(view, &view.log.record(version.position)?);
@@ -290,7 +295,7 @@ fn enough_versions(
         all.extend(page.into_iter().rev());
         match cut_at {
             _ if all.len() > MAX_LISTED => return Err(Unread::TooLarge),
-            Some(cut_at) if count < most => end = cut_at,
+            Some(cut_at) if count < enough => end = cut_at,
             _ => {
                 all.reverse();
                 return Ok((all, cut_at));

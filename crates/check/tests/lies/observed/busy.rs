@@ -67,6 +67,21 @@ fn a_change_to_the_asked_value_is_found_behind_any_number_of_others() {
 }
 
 #[test]
+fn the_search_for_a_value_ends_at_its_last_change() {
+    let mut lab = Lab::of(1, RULES);
+    let from = lab.stage.now;
+    lab.see(0, "row(0, job, erred)");
+    (0..30).for_each(|value| lab.see(0, &format!("row(0, job, v{value})")));
+    lab.see(0, "row(0, job, erred)");
+    let to = lab.stage.now;
+    lab.wait(7);
+    let history =
+        Subject::History { node: id(0), pattern: lab.stage.pattern("row(0, job, erred)") };
+    let answer = lab.ask_with_reads_of(8, &history, from, to);
+    assert!(answer.complete && answer.more_changes && answer.change_count == 1, "{answer:#?}");
+}
+
+#[test]
 fn with_tiny_reads_an_answer_is_the_same_or_says_that_it_is_not_whole() {
     for seed in 0..8 {
         let (mut lab, mut random) = (Lab::of(1, RULES), ChaCha8Rng::seed_from_u64(seed));
