@@ -205,7 +205,9 @@ fn dispatch(node: &Handles, outputs: &mut Vec<Output>) {
             }
             Output::Send { to, message } => sends.push((to, lane(&message), framed(&message))),
             Output::Written { id, outcome } => node.writes.settle(id, outcome),
-            Output::Standing { id, tuples } => node.subscribers.start(id, tuples, &node.inboxes),
+            Output::Standing { id, tuples, since } => {
+                node.subscribers.start(id, tuples, since, &node.inboxes)
+            }
             Output::Changed(changes) => node.subscribers.publish(changes),
             Output::Status(status) => {
                 *node.board.status_at.lock() = Instant::now();

@@ -6,7 +6,7 @@
 
 mod feed;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -51,9 +51,9 @@ pub(crate) struct Subscribers(Mutex<Feeds>);
 struct Feeds {
     last_id: u64,
     by_id: BTreeMap<u64, Feed>,
-    /// The copy that the recorder is making. It does nothing else meanwhile, so it is asked for one
-    /// a tick, which has the tables of all who wait.
-    asked: Option<(u64, Vec<TableId>)>,
+    /// The copy that the recorder is making. It is asked for one at a time, which has the tables of
+    /// all who wait. With the subscribers that waited then.
+    asked: Option<(u64, Vec<TableId>, BTreeSet<u64>)>,
     copies: Vec<Weak<Vec<Change>>>,
     /// How many changes there have been.
     published: usize,
@@ -130,14 +130,25 @@ impl Drop for Subscription {
 }
 
 impl Subscribers {
-    /// Hands out the copy that the recorder has made.
-    pub fn start(&self, id: u64, state: Vec<Change>, inboxes: &Inboxes) {
+    /// Hands out the copy that the recorder has made, and the changes that were published `since`.
+    pub fn start(&self, id: u64, state: Vec<Change>, since: Vec<Change>, inboxes: &Inboxes) {
         let (feeds, now) = (&mut *self.0.lock(), Instant::now());
-        let Some((_, copied)) = feeds.asked.take_if(|(asked, _)| *asked == id) else { return };
+        let Some((_, copied, waiting)) = feeds.asked.take_if(|(asked, ..)| *asked == id) else {
+            return;
+        };
         let copy = Arc::new(state);
         feeds.copies.push(Arc::downgrade(&copy));
         let tables = Slice::of_each_table(copy);
-        feeds.by_id.values_mut().for_each(|feed| feed.start(&copied, &tables, now));
+        let counts = since.iter().counts_by(|change| change.tuple.table());
+        let (published, since) = (feeds.published.saturating_sub(since.len()), Slice::whole(since));
+        for (subscriber, feed) in &mut feeds.by_id {
+            // One that came later may know of a newer state.
+            if (counts.is_empty() || waiting.contains(subscriber))
+                && feed.start(&copied, &tables, now)
+            {
+                feed.add(&since, &counts, published);
+            }
+        }
         drop(tables);
         feeds.ask_for_copy(inboxes);
     }
@@ -202,7 +213,8 @@ impl Feeds {
         let tables = awaited.flatten().copied().unique().collect_vec();
         if self.has_room() {
             let id = self.next_id();
-            self.asked = Some((id, tables.clone()));
+            let waiting = self.by_id.iter().filter(|(_, feed)| feed.awaited_tables().is_some());
+            self.asked = Some((id, tables.clone(), waiting.map(|(&it, _)| it).collect()));
             inboxes.tell(&Input::Watch { id, tables });
         }
     }

@@ -122,8 +122,9 @@ pub enum Output {
     Send { to: NodeId, message: Message },
     /// A write gets `Refused`, or `Logged` and later `Confirmed`.
     Written { id: u64, outcome: Outcome },
-    /// The watched tables as they are now. Every later change comes as [`Output::Changed`].
-    Standing { id: u64, tuples: Vec<Change> },
+    /// The watched tables at some time after the request, and their changes from then until now. Every later
+    /// change comes as [`Output::Changed`].
+    Standing { id: u64, tuples: Vec<Change>, since: Vec<Change> },
     /// Durable changes to any table that has been watched, in log order.
     Changed(Vec<Change>),
     /// Recording has stopped, and will start again from what is durable. Every watch has ended.

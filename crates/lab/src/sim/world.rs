@@ -275,7 +275,10 @@ impl World {
                     .confirmed
                     .extend(confirmed.map(|(time, changes)| (node, time, changes)));
             }
-            Output::Standing { tuples, .. } => host.application.restore(now, tuples),
+            Output::Standing { tuples, since, .. } => {
+                assert!(since.is_empty(), "a simulated state is copied in one tick");
+                host.application.restore(now, tuples)
+            }
             Output::Changed(changes) => host.application.observe(now, changes),
             Output::Sealing(sealing) => {
                 host.process.iter_mut().for_each(|process| process.sealing = sealing.clone())

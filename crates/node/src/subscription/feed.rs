@@ -79,12 +79,14 @@ impl Slice {
     /// A copy has one table after another.
     pub fn of_each_table(copy: Arc<Vec<Change>>) -> HashMap<TableId, Self> {
         let mut start = 0;
-        let slice = |table: &[Change]| {
-            let range = start..start + table.len();
+        let next = || {
+            let table = copy.get(start)?.tuple.table();
+            let range =
+                start..start + copy[start..].partition_point(|it| it.tuple.table() == table);
             start = range.end;
-            (table[0].tuple.table(), Self { shared: copy.clone(), range })
+            Some((table, Self { shared: copy.clone(), range }))
         };
-        copy.chunk_by(|a, b| a.tuple.table() == b.tuple.table()).map(slice).collect()
+        std::iter::from_fn(next).collect()
     }
 
     pub fn changes(&self) -> &[Change] {
@@ -103,15 +105,23 @@ impl Feed {
         (self.phase == Phase::Asked).then_some(&self.tables)
     }
 
-    /// Takes a copy of the `copied` tables, if that has all that it waits for.
-    pub fn start(&mut self, copied: &[TableId], copy: &HashMap<TableId, Slice>, now: Instant) {
-        if self.phase == Phase::Asked && self.tables.iter().all(|table| copied.contains(table)) {
+    /// Takes a copy of the `copied` tables, if that has all that it waits for. Says whether it did.
+    pub fn start(
+        &mut self,
+        copied: &[TableId],
+        copy: &HashMap<TableId, Slice>,
+        now: Instant,
+    ) -> bool {
+        let is_taken =
+            self.phase == Phase::Asked && self.tables.iter().all(|table| copied.contains(table));
+        if is_taken {
             let unread = self.tables.iter().filter_map(|table| copy.get(table)).cloned().collect();
             let due = now + READING_TIME;
             self.state = Some(State { unread, copied: now, last_read: None, due });
             self.phase = Phase::Following;
             self.filled.notify_one();
         }
+        is_taken
     }
 
     /// `new` has so many changes in each table, and follows so many `published` ones.

@@ -58,7 +58,7 @@ impl Node {
         let made = std::iter::from_fn(|| self.asked()).map(|(id, tables)| {
             let tables = tables.iter().map(|&table| usize::from(table == self.table(1)));
             let state = tables.flat_map(|table| self.changes(table, 0..tuples)).collect();
-            self.subscribers.start(id, state, &self.inboxes);
+            self.subscribers.start(id, state, Vec::new(), &self.inboxes);
         });
         made.count()
     }
@@ -236,4 +236,17 @@ fn a_state_that_has_been_begun_is_finished_before_the_next() {
     assert_eq!(state(&slow, 2), (node.changes(0, 2..3), false));
     assert!(slow.take(2).is_none());
     assert_eq!((node.copy(4), state(&slow, 9)), (1, (node.changes(0, 0..4), false)));
+}
+
+#[test]
+fn a_copy_that_is_not_current_goes_with_its_changes_to_those_who_had_asked() {
+    let node = Node::new();
+    let (follower, early, late) = (node.follower(0), node.subscribe(&[0]), node.subscribe(&[0]));
+    let (id, since) = (node.asked().unwrap().0, node.changes(0, 2..4));
+    node.subscribers.publish(since.clone());
+    node.subscribers.start(id, node.changes(0, 0..2), since.clone(), &node.inboxes);
+    assert_eq!(state(&early, 9), (node.changes(0, 0..2), false));
+    assert_eq!([changes(&early, 9), changes(&follower, 9)], [since.clone(), since]);
+    assert!(late.take(9).is_none());
+    assert_eq!((node.copy(4), state(&late, 9)), (1, (node.changes(0, 0..4), false)));
 }

@@ -190,12 +190,18 @@ pub(crate) struct Recorder {
 #[derive(Clone, Copy)]
 struct Limits {
     heavy_work: usize,
+    /// How many rows a tick copies for a watcher.
+    copied_rows: usize,
     unconfirmed_writes: usize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { heavy_work: HEAVY_WORK, unconfirmed_writes: MAX_UNCONFIRMED_WRITES }
+        Self {
+            heavy_work: HEAVY_WORK,
+            copied_rows: 1 << 18,
+            unconfirmed_writes: MAX_UNCONFIRMED_WRITES,
+        }
     }
 }
 

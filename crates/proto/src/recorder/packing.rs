@@ -22,7 +22,7 @@ pub type Aside = fn(Box<dyn FnOnce() + Send>);
 pub(super) struct Packing {
     here: Option<Box<Packer>>,
     away: Arc<Away>,
-    aside: Aside,
+    pub aside: Aside,
     /// As of the last block that was handed out.
     head: Head,
     next: Position,

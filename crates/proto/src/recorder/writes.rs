@@ -5,6 +5,7 @@ mod owed;
 mod pace;
 mod remnants;
 mod restoring;
+mod watches;
 
 use std::collections::VecDeque;
 
@@ -17,7 +18,7 @@ use super::{EARLY_CLOSE_MS, MAX_TICK_RECORDS, Moment, Recorder};
 use crate::app::MAX_NOTE_BYTES;
 use crate::link::Strain;
 use crate::salvage::unmarked;
-use crate::{Author, Change, MAX_WRITE_TUPLES, Outcome, Output, Refusal, Step, Write};
+use crate::{Author, MAX_WRITE_TUPLES, Outcome, Output, Refusal, Step, Write};
 
 #[derive(Default)]
 pub(super) struct Writes {
@@ -28,7 +29,7 @@ pub(super) struct Writes {
     /// How many of the first are sealed, and wait only to be reported as logged.
     sealed: usize,
     last_urgent: Option<Time>,
-    watches: Vec<(u64, Vec<TableId>)>,
+    watches: watches::Watches,
     /// Writes that came while log time was behind the clock.
     deferred: Vec<Write>,
     pace: pace::Pace,
@@ -126,11 +127,6 @@ impl Recorder {
         self.writes.last_urgent.is_some_and(|time| sealed.closed < time)
     }
 
-    pub fn watch(&mut self, id: u64, tables: Vec<TableId>) {
-        self.writes.watches.push((id, tables));
-        self.want(Time(0));
-    }
-
     /// Enough witnesses hold the log up to `head`.
     pub fn confirm(&mut self, head: &Head, out: &mut Vec<Output>) {
         let sealed = self.writes.unconfirmed.iter().take_while(|(_, time)| *time <= head.closed);
@@ -187,6 +183,7 @@ impl Recorder {
     /// Tells the application what has just become durable.
     pub(super) fn report(&mut self, now: Moment, out: &mut Vec<Output>) {
         if !self.scribe.changes.is_empty() {
+            self.writes.watches.note(&self.scribe.changes);
             out.push(Output::Changed(std::mem::take(&mut self.scribe.changes)));
         }
         out.append(&mut self.writes.unsynced);
@@ -195,10 +192,7 @@ impl Recorder {
         let excess = self.writes.unconfirmed.len().saturating_sub(self.limits.unconfirmed_writes);
         let forgotten = |(id, _)| Output::Written { id, outcome: Outcome::Forgotten };
         out.extend(self.writes.unconfirmed.drain(..excess).map(forgotten));
-        for (id, tables) in std::mem::take(&mut self.writes.watches) {
-            let tuples = tables.iter().flat_map(|&table| self.start_watching(table)).collect();
-            out.push(Output::Standing { id, tuples });
-        }
+        self.serve_watches(now, out);
 
         let timing = self.timing();
         let count = |strain| {
@@ -211,12 +205,6 @@ impl Recorder {
         if let Some(rested) = self.writes.pace.review(now.steady) {
             self.want(rested);
         }
-    }
-
-    fn start_watching(&mut self, table: TableId) -> Vec<Change> {
-        self.scribe.watch(table);
-        let live = standing(&mut self.scribe.engine, table).into_iter();
-        live.map(|(position, tuple)| Change { position, tuple, present: true }).collect()
     }
 }
 

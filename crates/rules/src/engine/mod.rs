@@ -46,7 +46,7 @@ use self::rehearsal::Join;
 use self::step::{State, Step};
 use self::store::Store;
 use self::values::Values;
-use crate::{Cause, Event, Facts, Invalid, Kind, Pattern, Program, Support, Tuple};
+use crate::{Cause, Event, Facts, Invalid, Kind, Pattern, Program, Support, TableId, Tuple};
 
 /// How many keys to give [`Engine::expect`] at a time.
 pub const PREFETCHED_KEYS: usize = 32;
@@ -224,6 +224,33 @@ impl Engine {
             return Vec::new();
         }
         self.state.store.select(pattern, &self.state.values)
+    }
+
+    /// How many live tuples a table has, without sends.
+    pub fn rows_in(&self, table: TableId) -> usize {
+        self.program.table(table).map_or(0, |it| self.state.store.space(it.space()).len())
+    }
+
+    /// Shows about `most` of those, in no order, and gives where to go on. Begin at 0. A tuple that stands all
+    /// the while is shown, unless the rules change or a step is taken back.
+    pub fn scan(
+        &self,
+        table: TableId,
+        from: u32,
+        most: usize,
+        mut each: impl FnMut(Position, Tuple),
+    ) -> Option<u32> {
+        let (rows, mut shown) = (self.state.store.rows(self.program.table(table)?.space()), 0);
+        for bucket in rows.buckets_from(from) {
+            if shown >= most {
+                return Some(bucket);
+            }
+            for row in rows.in_bucket(bucket) {
+                each(row.position(), rows.shape().tuple_of(row, &self.state.values));
+                shown += 1;
+            }
+        }
+        None
     }
 
     /// Roughly the bytes of memory that the state takes, pending sends included. Cheap.

@@ -204,10 +204,14 @@ impl<'a> Rows<'a> {
 
     /// Those in which the space has rows.
     pub fn buckets(self) -> impl Iterator<Item = u32> {
+        self.buckets_from(0)
+    }
+
+    pub fn buckets_from(self, start: u32) -> impl Iterator<Item = u32> {
         let from = move |first| {
             Some(self.family.next_with(self.space.member, first)).filter(|&id| id != NONE)
         };
-        std::iter::successors(from(0), move |id| from(id + 1))
+        std::iter::successors(from(start), move |id| from(id + 1))
     }
 
     /// The bucket may be free or `NONE`.

@@ -17,4 +17,5 @@ mod restarts;
 mod runaway;
 mod saved_renewals;
 mod statements;
+mod watches;
 mod wire;
