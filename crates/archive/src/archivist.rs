@@ -72,6 +72,8 @@ pub struct Outlook {
 struct Progress {
     /// The last sealed head that the copy had. One that has been released gets no later one.
     anchor: Option<Head>,
+    /// The last file that is due by the anchor on the disk.
+    saved_for: Option<u64>,
     retry: Backoff,
     moving: Option<Moving>,
     /// Files that have blocks which no copy can stand in for.
@@ -124,10 +126,12 @@ impl Archivist {
     pub fn tend(&mut self, store: &LogStore, duty: &Duty, now: Instant) -> bool {
         let reader = self.reader.under(duty.rosters.clone()).narrow();
         let job = Job::new(self.me, &reader, store, now);
-        let progress = self.logs.entry(store.owner()).or_default();
+        let resumed = || Progress { anchor: store.sealed(), ..Progress::default() };
+        let progress = self.logs.entry(store.owner()).or_insert_with(resumed);
         let mut held = [duty.sealed, progress.anchor].into_iter().flatten();
         progress.anchor = held.find(|head| store.has(head));
         let due = progress.due_files(&job);
+        progress.save_anchor(store, due.last().copied());
         if !progress.retry.is_over(now) {
             return false;
         }
@@ -174,6 +178,15 @@ impl Archivist {
 }
 
 impl Progress {
+    /// A disk that fills falls behind the seals. After a restart, its files must be due all the same.
+    fn save_anchor(&mut self, store: &LogStore, last_due: Option<u64>) {
+        if let Some(anchor) = self.anchor.filter(|_| last_due > self.saved_for) {
+            // If the disk is full already, the earlier one has to do.
+            let _ = store.keep_sealed(&anchor);
+        }
+        self.saved_for = last_due;
+    }
+
     /// The oldest first.
     fn due_files(&mut self, job: &Job) -> Vec<u64> {
         let hot_ms = job.rosters.archive().map_or(u64::MAX, |it| it.hot_ms);

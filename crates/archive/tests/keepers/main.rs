@@ -395,3 +395,16 @@ fn the_trouble_with_a_log_ends_with_its_copy() {
     spare[0].log.expire(u64::MAX).unwrap();
     assert!(clock.run(&mut spare, 100, |it| it.archivist.outlook() == Default::default()));
 }
+
+#[test]
+fn a_copy_that_has_fallen_behind_the_seals_moves_its_files_after_a_restart() {
+    let (objects, mut clock) = (archived().0, Clock::new());
+    let mut witness = [Keeper::on(disk_with(&slice(0..LENGTH - 9)), 1, &objects)];
+    witness[0].sealed = *BLOCKS[LENGTH as usize - 20].head();
+    objects.fail_from_now(Some(Fault::Refused));
+    assert!(clock.run(&mut witness, 100, |it| it.archivist.outlook().waiting_files == 2));
+    objects.fail_from_now(None);
+    let mut witness = witness.map(Keeper::lose_power);
+    witness[0].disk.set_full(true);
+    clock.move_all(&mut witness);
+}

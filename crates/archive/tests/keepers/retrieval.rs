@@ -257,3 +257,16 @@ fn take_back_at_random(seed: u64) {
     witness.sealed = end;
     witness.assert_reads((0..2 * FILE).step_by(61));
 }
+
+#[test]
+fn a_part_that_nothing_proves_is_kept_and_raises_no_floor_without_an_operator() {
+    let (objects, _) = archived();
+    // The way to the first file leads through the second.
+    objects.state().objects.retain(|name, _| !name.contains("/00000001/"));
+    let has_first_file = |log: LogStore| (0..FILE).all(|it| log.label(it).is_some());
+    let mut witness = [half_filled(&objects)];
+    assert!(Clock::new().run(&mut witness, 100, |it| it.log.is_lacking_in_archive(2 * FILE + 100)));
+    assert!(witness[0].log.floor() == 0 && witness[0].log.branches().any(has_first_file));
+    witness[0].retrieve().unwrap();
+    assert!(has_first_file(witness[0].log.clone()));
+}

@@ -20,6 +20,7 @@ use crate::segment::Segment;
 use crate::{Catalog, Label, SEGMENT_BLOCKS, SignedBlock};
 
 const SUFFIX: &str = ".archived";
+const SEALED_FILE: &str = "sealed";
 const MAX_RECEIPT_BYTES: u64 = 1 << 20;
 const MAX_SOUGHT: usize = 4_096;
 
@@ -138,6 +139,16 @@ impl LogStore {
     /// The files that have stubs, and when the last block of each closed.
     pub fn stubs(&self) -> BTreeMap<u64, Time> {
         self.0.state.lock().archiving.stubs.clone()
+    }
+
+    /// Saves a sealed head of this copy, by which files are due.
+    pub fn keep_sealed(&self, head: &Head) -> io::Result<()> {
+        self.0.folder.save(SEALED_FILE, &encode(head))
+    }
+
+    /// What was last passed to [`LogStore::keep_sealed`], if that can be read.
+    pub fn sealed(&self) -> Option<Head> {
+        decode(&self.0.folder.load(SEALED_FILE).ok()??).ok()
     }
 
     pub fn slots(&self, file: u64) -> io::Result<Slots> {
