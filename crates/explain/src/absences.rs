@@ -39,6 +39,7 @@ use self::nominees::HonestTrials;
 use self::prefixes::Address;
 pub(crate) use self::reasons::Reason;
 use self::spare::{Spare, lacks_any};
+pub(crate) use self::trials::Omitted;
 use self::trials::Tests;
 use crate::graph::Graph;
 

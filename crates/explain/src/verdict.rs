@@ -16,6 +16,7 @@ use inquest_sealed::notes::{FleetNotes, NotesQuery};
 use inquest_sealed::{Answer, Evidence};
 use itertools::Itertools;
 
+use crate::absences::Omitted;
 use crate::edges::Table;
 use crate::graph::Graph;
 use crate::observed;
@@ -89,14 +90,19 @@ fn reach(verifier: &Verifier, findings: &Findings) -> Result<Verdict, Vec<(NodeI
         return Err(wanted);
     }
     findings.is_building.store(true, Relaxed);
-    let (mut graph, mut observed) = build(Prover::new(verifier, findings), &mut retries)?;
+    let first = build(Prover::new(verifier, findings), &mut retries, &Omitted::default())?;
+    let (omitted, (mut graph, mut observed)) = (first.0.omitted(), first);
+    let (is_short, omitted) = (omitted.is_some(), omitted.unwrap_or_default());
     let mut used_lies = Vec::new();
     let mut rebuild = |graph: &mut Graph, again| {
         used_lies.extend(graph.used_lies());
-        let (mut closer, observed) = build(again, &mut retries)?;
+        let (mut closer, observed) = build(again, &mut retries, &omitted)?;
         closer.read.extend(std::mem::take(&mut graph.read));
         Ok::<_, Vec<_>>((closer, observed))
     };
+    if is_short {
+        (graph, observed) = rebuild(&mut graph, Prover::new(verifier, findings))?;
+    }
     loop {
         if let Some(again) = graph.without_doubtful_cells() {
             (graph, observed) = rebuild(&mut graph, again)?;
@@ -126,8 +132,13 @@ fn reach(verifier: &Verifier, findings: &Findings) -> Result<Verdict, Vec<(NodeI
 }
 
 /// Adds all vertices and checks them, or gives the tasks that it lacks.
-fn build<'w>(prover: Prover<'w>, retries: &mut Retries) -> Result<Built<'w>, Vec<(NodeId, Task)>> {
+fn build<'w>(
+    prover: Prover<'w>,
+    retries: &mut Retries,
+    omitted: &Omitted,
+) -> Result<Built<'w>, Vec<(NodeId, Task)>> {
     let mut graph = Graph::new(prover);
+    graph.expect_omitted(omitted);
     graph.find_rules();
     if !graph.wanted.is_empty() {
         return Err(graph.prover.wanted);

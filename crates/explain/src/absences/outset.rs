@@ -120,6 +120,7 @@ impl<'w> Graph<'w> {
                 self.finish_search(root);
                 if self.wanted.is_empty() {
                     self.conclude(root);
+                    self.name_omitted(root);
                 }
             }
         }

@@ -31,6 +31,7 @@ use inquest_sealed::answer::Outcome;
 use itertools::Itertools;
 
 use self::suspects::{Part, Suspect};
+pub(crate) use self::testing::Omitted;
 pub(super) use self::testing::{Deadline, Tests};
 use self::values::Values;
 use super::Reason;

@@ -16,6 +16,7 @@
 
 mod causes;
 mod claimed;
+mod closing;
 mod deadlines;
 mod holders;
 mod tester;
@@ -33,6 +34,8 @@ use inquest_sealed::notes::FleetNotes;
 use itertools::Itertools;
 
 use self::causes::{Cause, Thing};
+use self::closing::LEFT_OUT;
+pub(crate) use self::closing::Omitted;
 pub(crate) use self::deadlines::Deadline;
 use self::tester::Tester;
 use self::vetting::{DEPENDS_ON_ORDER, Flaw};
@@ -68,6 +71,9 @@ pub(crate) struct Tests<'w> {
     pub deadlines: Vec<Deadline>,
     /// The causes that only a guess about clocks speaks for. One that fails its test is left out.
     pub nominees: HashSet<usize>,
+    /// What the test of an earlier build has found left out, and what this one has.
+    to_name: Omitted,
+    omitted: Omitted,
     cures: Vec<Cure>,
 }
 
@@ -102,7 +108,8 @@ impl<'w> Graph<'w> {
         self.list_deferred();
         (self.trails.limits, self.unsearched, self.has_asked_fleet) = before;
         self.note_if_cut_short();
-        let Found { mut causes, cures, is_whole, .. } = found.filter(|_| self.wanted.is_empty())?;
+        let Found { mut causes, cures, is_whole, omitted, .. } =
+            found.filter(|_| self.wanted.is_empty())?;
         causes.iter().for_each(|it| self.vertices[it.at].tested = it.has_passed);
         let is_left_out = |at: usize| {
             is_whole
@@ -112,6 +119,8 @@ impl<'w> Graph<'w> {
         causes.retain(|it| !is_left_out(it.at));
         let reasons = self.why_not.reasons.iter().filter(|it| !is_left_out(it.2));
         self.why_not.reasons = reasons.copied().collect();
+        self.trails.limits.extend(omitted.0.first().map(|_| LEFT_OUT.to_owned()));
+        self.why_not.tests.omitted = omitted;
         let races = cures.iter().any(|it| it.flaw == Some(Flaw::DependsOnOrder));
         self.trails.limits.extend(races.then(|| DEPENDS_ON_ORDER.to_owned()));
         self.why_not.tests.cures = cures.into_iter().filter(|it| it.flaw.is_none()).collect();
@@ -209,6 +218,7 @@ impl<'w> Graph<'w> {
 }
 
 struct Found {
+    omitted: Omitted,
     causes: Vec<Cause>,
     cures: Vec<Cure>,
     /// Whether a cause that has not passed has had a fair trial.
@@ -220,6 +230,7 @@ struct Found {
 impl Tester<'_, '_> {
     /// The answer had so many `gaps` before. None while a finding is wanted.
     fn test_all(mut self, gaps: usize) -> Option<Found> {
+        let omitted = self.find_omitted().unwrap_or_default();
         let ended = self.seek_cures();
         let cures = std::mem::take(&mut self.cures).into_iter().map(|(mut cure, shows)| {
             let flaw = self.vet(&mut cure);
@@ -232,7 +243,13 @@ impl Tester<'_, '_> {
         // Where the search alone cannot be trusted, causes of which none has passed establish nothing.
         let is_whole =
             ended.is_ok() || self.causes.iter().all(|it| !it.has_passed) && self.needs_trials();
-        Some(Found { causes: self.causes, cures, is_whole: is_whole && heard.is_empty(), given_up })
+        Some(Found {
+            omitted,
+            causes: self.causes,
+            cures,
+            is_whole: is_whole && heard.is_empty(),
+            given_up,
+        })
     }
 
     fn seek_cures(&mut self) -> Result<(), Stop> {
