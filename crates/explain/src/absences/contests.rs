@@ -12,6 +12,8 @@ use crate::graph::Graph;
 
 /// A [`Contest`], with the vertices of what stands on each side.
 pub(super) struct Selection {
+    /// The vertex of the absence that has lost it.
+    pub at: usize,
     winner: Option<usize>,
     loser: Vec<usize>,
     contest: Contest,
@@ -34,7 +36,7 @@ impl Graph<'_> {
         let mut standing = |keys| self.standing_vertex(at, node, keys);
         let winner = standing(&contest.winner);
         let loser = loser.iter().filter_map(standing).collect();
-        self.why_not.selections.push(Selection { winner, loser, contest: contest.clone() });
+        self.why_not.selections.push(Selection { at, winner, loser, contest: contest.clone() });
         Goal::Selection(self.why_not.selections.len() - 1)
     }
 

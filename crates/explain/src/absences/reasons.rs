@@ -262,6 +262,7 @@ impl Graph<'_> {
             leaves = self.confirm(root, leaves, &confirmed, &ways);
             leaves.extend(self.lacked_by_other_rules(root, &leaves, &ways).unwrap_or_default());
             self.add_bars_to_choices(root, &mut leaves);
+            self.add_rivals_ahead(root, &mut leaves);
             self.excuse_removals(&mut leaves);
             self.note_further_members(&mut leaves);
         }

@@ -245,6 +245,24 @@ fn a_change_that_forbids_a_choice_is_named_whatever_else_would_do() {
 }
 
 #[test]
+fn those_ahead_in_a_queue_come_before_the_askers_own_ticket() {
+    let rules = "
+    input ticket(who: text -> n: int).
+    derived head(-> n: int, who: text) prefer min n.
+    derived first(-> n: int) prefer min n.
+    derived turn(who: text).
+    rule lead: head(N, Who) :- ticket(Who, N).
+    rule lowest: first(N) :- ticket(_, N).
+    rule serve: turn(Who) :- ticket(Who, N), first(N).";
+    let tickets = ["0 ticket(a, 1)", "0 ticket(b, 2)", "0 ticket(c, 3)", "0 ticket(d, 4)"];
+    for asked in ["head(_, c)", "turn(c)"] {
+        let answer = played(1, rules, &tickets).why_not(0, asked);
+        assert_eq!(cure(&answer), ["r-0 drops ticket(a, 1)", "r-0 drops ticket(b, 2)"]);
+        assert_eq!((answer.outcome, causes(&answer).len()), (Some(Outcome::LostSelection), 3));
+    }
+}
+
+#[test]
 fn a_task_that_was_never_placed_is_placed_and_finished() {
     let stage = played(3, STANDARD, &["0 task(j, t0)", "0 job(j)"]);
     let edits = cure(&stage.why_not(0, "done(j)"));

@@ -3,6 +3,7 @@
 
 mod choices;
 mod planner;
+mod rivals;
 
 use foldhash::HashSet;
 use inquest_rules::Type;

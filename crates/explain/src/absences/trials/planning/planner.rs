@@ -9,7 +9,9 @@ mod steering;
 
 use foldhash::{HashMap, HashSet};
 use inquest_roster::{NodeId, Position};
-use inquest_rules::{Kind, Obstacle, Pattern, RuleId, Table, TableId, Tuple, Type, Value, Way};
+use inquest_rules::{
+    Derivation, Kind, Obstacle, Pattern, RuleId, Table, TableId, Tuple, Type, Value, Way,
+};
 use itertools::Itertools;
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
@@ -324,9 +326,7 @@ impl<'g, 'w> Planner<'g, 'w> {
                     on.iter().chain(&way.counted).copied().collect()
                 }
                 Obstacle::Outranked { candidate, winner } if self.below(2) == 0 => {
-                    let sides = [winner, candidate]
-                        .map(|it| it.support.iter().map(|&at| rows[at as usize].clone()).collect());
-                    return self.cut_off(node, sides);
+                    return self.cut_off(node, [winner, candidate].map(|it| rests_on(it, rows)));
                 }
                 Obstacle::Outranked { candidate, winner } => {
                     [&winner.support[..], &candidate.support].concat()
@@ -338,6 +338,26 @@ impl<'g, 'w> Planner<'g, 'w> {
             return self.alter(goal, blamed, is_blocked);
         }
         Ok(())
+    }
+
+    /// The edits that take away each winner in turn until a match is outranked no more, or `most` are gone.
+    pub fn cut_off_rivals(
+        &mut self,
+        (node, pattern): &Place,
+        most: usize,
+    ) -> Result<Vec<Edit>, Stop> {
+        (self.plan, self.kept) = Default::default();
+        self.run()?;
+        for _ in 0..most {
+            let (ways, rows) = self.runner.ways_with_rows(*node, pattern).ok_or(Stop::Unread)?;
+            let sides = ways.iter().flat_map(|it| &it.obstacles).find_map(|it| match it {
+                Obstacle::Outranked { candidate, winner } => Some([winner, candidate]),
+                _ => None,
+            });
+            let Some(sides) = sides else { break };
+            self.cut_off(*node, sides.map(|it| rests_on(it, &rows)))?;
+        }
+        Ok(self.plan.clone())
     }
 
     /// Takes away the nearest input that a winner rests on, and the loser does not. No detour leads round that.
@@ -448,6 +468,10 @@ impl<'g, 'w> Planner<'g, 'w> {
     fn below(&mut self, bound: usize) -> usize {
         self.random.next_u32() as usize % bound.max(1)
     }
+}
+
+fn rests_on(derivation: &Derivation, rows: &[Tuple]) -> Vec<Tuple> {
+    derivation.support.iter().map(|&at| rows[at as usize].clone()).collect()
 }
 
 /// Whether two edits are of one key.

@@ -9,7 +9,7 @@ use itertools::Itertools;
 
 use super::super::super::runner::{Edit, Remedy, Stop};
 use super::super::values::is_huge_guess;
-use super::Tester;
+use super::{SHORT_CURE, Tester};
 
 pub(super) const DEPENDS_ON_ORDER: &str =
     "a cure is left out, since it works only if messages arrive in a certain order";
@@ -94,7 +94,12 @@ impl Tester<'_, '_> {
             // A choice may have to repeat the number of an input.
             let with =
                 |number| cure.iter().map(|it| renumbered(names, it, guess, number)).collect_vec();
-            let works = |number| Ok(self.run(&with(number))?.is_some_and(|it| it == with(number)));
+            // A small number may open another rule, which does without the other edits.
+            let works = |number| {
+                let cure = with(number);
+                Ok(self.run(&cure)?.is_some_and(|it| it == cure)
+                    && (cure.len() > SHORT_CURE || self.pared(cure.clone(), &[])? == cure))
+            };
             cure = with(least_that_works(least, guess, works)?);
         }
         if cure == guessed {
