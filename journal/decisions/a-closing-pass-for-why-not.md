@@ -11,11 +11,13 @@
 
 It mends the seeds 15761000029, 15762000322 and 10173000253. The last is the example `a_change_that_the_search_left_out_is_named`.
 
+It costs older answers a little: one wrong `why-not` of 0.4.0, `rr-21-2f3918`, lacks the pages that the pass reads. It was refuted, and now passes as not searched, with a cause marked.
+
 **Who sets `tested`.** In a `why-not` about an absence, only `test_cures` does: by a cure, by a trial at a deadline, or for what allows a tested choice. Guesses about clocks only nominate, and a nominee that fails is left out.
 
 ## Not done
 
-- The pass does not run under plain rules such as a job's, for an address, in a large fleet with over 64 shared inputs, or among over 256 unnamed inputs. There the search's own trials stand, with no line to say so.
+- The pass does not run under plain rules such as a job's, for an address, beside a message that is held up, for routes and the like in a fleet of over 16 nodes, or among over 256 unnamed inputs. There the search's own trials stand, with no line to say so.
 - It tries no other values and no pairs. So the seeds 15760000300, 57061000197 and 57062000192 still omit a cause. 5761000336, 57064000240 and 57073000131 still name a wrong one.
 - `tested` is still a public field of `Vertex`, which `why`, `effects` and observed tables set in their own places.
 - No test adds and drops nominated causes at random.

@@ -230,7 +230,7 @@ struct Found {
 impl Tester<'_, '_> {
     /// The answer had so many `gaps` before. None while a finding is wanted.
     fn test_all(mut self, gaps: usize) -> Option<Found> {
-        let omitted = self.find_omitted().unwrap_or_default();
+        let omitted = self.find_omitted();
         let ended = self.seek_cures();
         let cures = std::mem::take(&mut self.cures).into_iter().map(|(mut cure, shows)| {
             let flaw = self.vet(&mut cure);

@@ -10,6 +10,7 @@ use super::super::super::Reason;
 use super::super::super::runner::{Edit, Remedy, Runner, Stop};
 use super::super::{Suspect, reason_of};
 use super::Tester;
+use super::causes::Thing;
 use crate::graph::Graph;
 
 pub(super) const LEFT_OUT: &str = "a change that alone decides it could not be named";
@@ -64,13 +65,17 @@ impl Graph<'_> {
 }
 
 impl Tester<'_, '_> {
-    /// Under plain rules the search meets every obstacle, and beside a gap or a fault the answer claims no more.
-    pub(super) fn find_omitted(&mut self) -> Result<Omitted, Stop> {
+    /// Under plain rules the search meets every obstacle, and in a large fleet it has tried the changes that are noted.
+    /// Beside a gap or a fault the answer claims no more.
+    /// While a message is held up, any input on its way would seem to decide. This takes no work from the cures.
+    pub(super) fn find_omitted(&mut self) -> Omitted {
         let graph = self.graph();
         let is_address = graph.question.subject.about().1.is_some_and(|it| it.address());
-        let is_claimed = !is_address && !graph.is_doubted() && graph.claimed.is_none();
-        if !is_claimed || !self.has_all_inputs() || self.each(|it| it.runner.is_plain())[0] {
-            return Ok(Omitted::default());
+        let is_held_up = self.causes.iter().any(|it| matches!(it.thing, Thing::Undelivered(_)));
+        let is_claimed =
+            !is_address && !is_held_up && !graph.is_doubted() && graph.claimed.is_none();
+        if !is_claimed || graph.floods() || self.each(|it| it.runner.is_plain())[0] {
+            return Omitted::default();
         }
         let graph = self.graph();
         let named =
@@ -80,14 +85,18 @@ impl Tester<'_, '_> {
             !named.iter().any(|it| it.0 == *node && it.1.matches_key(change.key.key()))
                 && (change.now.is_some() || !self.is_staying())
         });
-        let mut omitted = Vec::new();
+        let (mut omitted, work) = (Vec::new(), self.work());
         for (node, change) in changes.iter().take_while(|_| changes.len() <= MAX_CHANGES) {
             let to = change.earlier.first().filter(|_| !self.is_staying()).cloned().flatten();
             let edit = Edit { node: *node, key: change.key.clone(), to };
-            if edit.to != change.now && self.run(&[Remedy::Edit(edit.clone())])?.is_some() {
-                omitted.push(edit);
+            match (edit.to != change.now).then(|| self.run(&[Remedy::Edit(edit.clone())])) {
+                Some(Ok(Some(_))) => omitted.push(edit),
+                Some(Err(Stop::Unread)) => break,
+                // A trial that has run out of work has seen to a `LIMIT` line.
+                _ => {}
             }
         }
-        Ok(Omitted(omitted))
+        self.each(|it| it.runner.work = work);
+        Omitted(omitted)
     }
 }
