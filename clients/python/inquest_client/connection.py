@@ -17,7 +17,10 @@ class Connection:
     """JSON lines on the node's socket."""
 
     def __init__(self, path: str) -> None:
-        self._socket = socket.socket(socket.AF_UNIX)
+        try:
+            self._socket = socket.socket(socket.AF_UNIX)
+        except OSError as error:
+            raise InquestError(f"cannot make a socket: {error.strerror}") from None
         self._socket.settimeout(None)
         try:
             self._socket.connect(path)

@@ -4,6 +4,7 @@ client.register_plugin(Recorder("/run/inquest/app.sock"))
 """
 
 import asyncio
+import functools
 import hashlib
 import os
 from collections.abc import Callable
@@ -53,10 +54,11 @@ class Recorder(SchedulerPlugin):
         self._socket = os.fspath(socket)
 
     async def start(self, scheduler: Scheduler) -> None:
-        if earlier := _recorders.get(self._socket):
+        path = os.path.realpath(self._socket)
+        if earlier := _recorders.get(path):
             earlier._detach()
             earlier._feed.close(0)
-        _recorders[self._socket] = self
+        _recorders[path] = self
         self._scheduler = scheduler
         self._feed = _SchedulerFeed(self._socket, "dask", renews=False, optional=["awaits"])
         self._loop = asyncio.get_running_loop()
@@ -81,9 +83,9 @@ class Recorder(SchedulerPlugin):
         self._changes = 0
         self._last_worker = ("", "")
         """The stimulus under which a worker last came or went, and its key."""
-        self._originals = {name: getattr(scheduler, name) for name in UNANNOUNCED}
-        for name, method in self._originals.items():
-            setattr(scheduler, name, self._watching(method))
+        self._wrappers = {name: self._watching(getattr(scheduler, name)) for name in UNANNOUNCED}
+        for name, wrapper in self._wrappers.items():
+            setattr(scheduler, name, wrapper)
         self._keep_whole()
         self._timer = self._loop.call_later(RENEW_EVERY, self._renew)
 
@@ -189,9 +191,11 @@ class Recorder(SchedulerPlugin):
             self._order.pop(key, None)
             self._stimuli.pop(key, None)
 
-    def _watching(self, method: Callable[..., Any]) -> Callable[..., Any]:
+    def _watching(self, method: Callable[..., Any]) -> Any:
+        @functools.wraps(method)
         def watched(task: Any, *rest: Any, **named: Any) -> Any:
-            self._touch(getattr(task, "key", task))
+            if self._wrappers:
+                self._touch(getattr(task, "key", task))
             return method(task, *rest, **named)
 
         return watched
@@ -229,9 +233,12 @@ class Recorder(SchedulerPlugin):
         self._timer = self._loop.call_later(RENEW_EVERY, self._renew)
 
     def _detach(self) -> None:
+        """A wrapper that another has wrapped since must stay. It then only passes calls on."""
         self._timer.cancel()
-        while self._originals:
-            setattr(self._scheduler, *self._originals.popitem())
+        while self._wrappers:
+            name, wrapper = self._wrappers.popitem()
+            if getattr(self._scheduler, name) is wrapper:
+                setattr(self._scheduler, name, wrapper.__wrapped__)
 
     def _keep_whole(self) -> None:
         had_awaits, self._gives_awaits = self._gives_awaits, not self._feed.lacks("awaits")

@@ -38,8 +38,8 @@ class _Batch:
     whole: tuple[str, list[list[Column]]] | None = None
     """A table, and all of its rows."""
     refusal: str = ""
-    without: list[str] | None = None
-    """The tables that had not been given when it was first sent."""
+    begun: frozenset[str] | None = None
+    """The tables that had been given whole when it was first sent."""
 
     def tables(self) -> set[str]:
         changed = {edit.tuple.partition("(")[0].strip() for edit in self.edits}
@@ -63,7 +63,8 @@ class Feed:
     between two calls are a gap. With `renews` false that is so from the start. Otherwise the
     application is itself the source, and the feed vouches while this process runs. A feed that
     begins with `replace` does not vouch for a table before it has given it.
-    Batches of an `optional` table are left out while the rules lack it.
+    Batches of an `optional` table are left out while the rules lack it. A forked child cannot use
+    its parent's feed.
     """
 
     _stall_ms: float = STALL_MS
@@ -102,8 +103,11 @@ class Feed:
         self._replaced: set[str] = set()
         """By the application, since the last loss."""
         self._polls = Polls(STALL_MS)
-        self._begun_tables: set[str] | None = None
-        """Those that have gone to the node, in lower case. None if the feed began with a change."""
+        self._begun: frozenset[str] | None = None
+        """The tables that the node has had whole, in lower case. None stands for all of them."""
+        self._of_run: Iterable[str] = ()
+        """The tables that the node listed when it last got a new `since`."""
+        self._process = os.getpid()
         self._has_begun = self._has_connected = self._is_closed = self._is_listening = False
         self.error: str | None = None
         """Why a batch was last lost or refused."""
@@ -113,12 +117,14 @@ class Feed:
     @property
     def is_whole(self) -> bool:
         """False at first and after a loss, until every table that needs it has been replaced."""
+        if self._is_forked():
+            return False
         with self._changed:
             return bool(self._replaced) and self._replaced.issuperset(self._lease.stale)
 
     def lacks(self, table: str) -> bool:
         """Whether the node has said that its rules lack that optional table."""
-        with self._changed:
+        with self._lock():
             return table in self._lacking
 
     def observe(
@@ -139,7 +145,7 @@ class Feed:
 
     def renew(self) -> None:
         """Says that every change up to now has been reported."""
-        with self._changed:
+        with self._lock():
             self._renew()
             if self._renews:
                 self._polls.renewed(self._seen)
@@ -155,6 +161,8 @@ class Feed:
 
     def close(self, timeout: float = PATIENCE) -> None:
         """Waits that long for the node to confirm all that was observed."""
+        if self._is_forked():
+            return
         with self._changed:
             self._renew_if_alive()
             last = self._last
@@ -169,8 +177,17 @@ class Feed:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _is_forked(self) -> bool:
+        return os.getpid() != self._process
+
+    def _lock(self) -> threading.Condition:
+        """A forked child has the queue and the lock, but none of the threads."""
+        if self._is_forked():
+            raise InquestError(f"feed {self._name} belongs to the process that made it")
+        return self._changed
+
     def _add(self, **content: Any) -> None:
-        with self._changed:
+        with self._lock():
             if len(self._unsent) + len(self._unconfirmed) >= self._limit:
                 self._lose(
                     [*self._unconfirmed, *self._unsent], "too many batches wait for the node"
@@ -183,6 +200,8 @@ class Feed:
             self._last += 1
             batch = _Batch(self._last, self._seen, has_stalled, **content)
             self._given |= batch.tables()
+            if batch.whole and not self._has_begun:
+                self._begun = frozenset()
             if batch.whole:
                 self._polls.replaced(batch.whole[0], batch.seen)
             elif batch.edits:
@@ -247,6 +266,8 @@ class Feed:
                 log.warning("the node refuses feed %s: %s", self._name, error)
             except InquestError as error:
                 log.debug("feed %s waits for its node: %s", self._name, error)
+            except (RuntimeError, MemoryError) as error:
+                log.warning("feed %s lacks a thread or memory: %r", self._name, error)
             time.sleep(RENEW_EVERY)
 
     def _give(self, connection: Connection) -> None:
@@ -286,7 +307,7 @@ class Feed:
         left = [table for table in tables or () if (is_first or has_rival) and self._state(table)]
         with self._changed:
             self._other, self._has_connected = other, True
-            self._lacking = lacking
+            self._lacking, self._of_run = lacking, tables or ()
             self._unlisted |= lacking
             if tables:
                 stale = dict.fromkeys(left, 0) | self._lease.stale
@@ -311,8 +332,8 @@ class Feed:
                 partial = self._unconfirmed.pop()
                 self._lose([partial], partial.refusal or "the node rejected a change")
 
-    def _last_lease(self) -> list[int]:
-        return next(iter(self._state(self._name)), [0, 0, 0])
+    def _last_lease(self, is_settled: bool = False) -> list[int]:
+        return next(iter(self._state(self._name, is_settled)), [0, 0, 0])
 
     def _is_ours(self, sequence: int) -> bool:
         return self._first - 1 <= sequence <= self._last
@@ -342,7 +363,7 @@ class Feed:
         if batch.whole:
             self._send_whole(*batch.whole, batch.seen + step)
         with self._changed:
-            if batch.without is None:
+            if batch.begun is None:
                 self._note_tables(batch)
             if batch.follows_stall:
                 self._lease.end(batch.sequence - 1, batch.seen - 1)
@@ -354,29 +375,35 @@ class Feed:
         line: dict[str, Any] = {"id": batch.sequence, "seen": batch.seen + step, "why": batch.why}
         line |= {"changes": wire(batch.edits), "cites": batch.cites}
         since = None if since is None else since + step
-        # A node that does not list its feeds takes no lease without a `since`.
-        if (since is not None or connection.feeds) and not self._other:
-            line["lease"] = {"feed": self._name, "since": since, "sequence": batch.sequence}
-            if batch.without and connection.takes_partial_leases:
-                line["lease"]["without"] = batch.without
         if since != self._last_since:
             self._wait_for_earlier(batch)
+            self._of_run = self._listed()
             # On a node that does not list its feeds, only the first lease takes over.
             if connection.feeds or self._last_since:
                 self._notice_a_rival()
         self._last_since = since
-        connection.send(_checked(line))
+        # A node that does not list its feeds takes no lease without a `since`.
+        if (since is not None or connection.feeds) and not self._other:
+            line["lease"] = {"feed": self._name, "since": since, "sequence": batch.sequence}
+            if batch.begun is not None and connection.takes_partial_leases:
+                without = (it for it in self._of_run if it.lower() not in batch.begun)
+                line["lease"]["without"] = sorted(without)
+        self._write(connection, line)
+
+    def _write(self, connection: Connection, line: dict[str, Any]) -> None:
+        checked = _checked(line)
+        if self._is_closed and (line.get("changes") or "lease" in line):
+            raise InquestError("the feed is closed")
+        connection.send(checked)
 
     def _note_tables(self, batch: _Batch) -> None:
         """A table that is first given whole may have had rows before, so its run begins there."""
-        if batch.sequence == self._first and batch.whole:
-            self._begun_tables = set()
-        batch.without = []
-        if (begun := self._begun_tables) is not None:
-            given = {table.lower() for table in batch.tables()}
-            batch.follows_stall |= bool(batch.whole and begun and given - begun)
-            begun |= given
-            batch.without = sorted(it for it in self._tables or () if it.lower() not in begun)
+        if self._begun is None and self._tables:
+            self._begun = frozenset(map(str.lower, self._tables))
+        if batch.whole and self._begun is not None and batch.whole[0].lower() not in self._begun:
+            batch.follows_stall |= batch.sequence != self._first
+            self._begun |= {batch.whole[0].lower()}
+        batch.begun = self._begun
 
     def _take_over(self, batch: _Batch, seen: int) -> None:
         """Ends the other feed's run, before it can vouch for a change of this one."""
@@ -388,9 +415,9 @@ class Feed:
                     self._lease.end(batch.sequence - 1, batch.seen - 1, left)
         self._other = None
 
-    def _notice_a_rival(self) -> None:
+    def _notice_a_rival(self, *, is_settled: bool = False) -> None:
         """The node takes a new run whoever wrote last. The next connection deals with the rival."""
-        logged = self._last_lease()[2]
+        logged = self._last_lease(is_settled)[2]
         if logged not in (0, self._other) and not self._is_ours(logged):
             raise InquestError("another feed has written")
 
@@ -423,9 +450,13 @@ class Feed:
                 raise InquestError("the connection to the node has ended")
 
     def _send_whole(self, table: str, rows: list[list[Column]], seen: int) -> None:
+        """These lines have no lease, so the node would take them beside a successor's run."""
+
         def give(edits: list[Edit]) -> None:
             for start in range(0, len(edits), CHANGES_PER_LINE):
                 changes = wire(edits[start : start + CHANGES_PER_LINE])
+                if self._tables:
+                    self._notice_a_rival(is_settled=True)
                 self._ask({"id": 0, "changes": changes, "seen": seen, "found": True})
 
         give([put(text) for text in sorted({fact(table, *row) for row in rows})])
@@ -433,8 +464,10 @@ class Feed:
         give([Edit(table + text, False) for text in gone])
         give([put(table + text) for text in again])
 
-    def _state(self, table: str) -> list[list[Any]]:
-        self._ask({"id": 0, "changes": []})
+    def _state(self, table: str, is_settled: bool = False) -> list[list[Any]]:
+        """Unless it `is_settled`, waits for the batches that are on their way into the log."""
+        if not is_settled:
+            self._ask({"id": 0, "changes": []})
         lines = self._ask({"watch": [table]}, "state")
         return [change["values"] for line in lines for change in line["changes"]]
 
@@ -442,7 +475,7 @@ class Feed:
         """The reply of that kind, on a connection of its own."""
         connection, replies = Connection(self._path), []
         try:
-            connection.send(_checked(line))
+            self._write(connection, line)
             for reply in connection.lines():
                 if reason := _refusal(reply):
                     raise _RefusedError(reason)

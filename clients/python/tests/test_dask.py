@@ -22,7 +22,7 @@ if not importlib.util.find_spec("distributed"):
 
 from distributed import Client, Event, LocalCluster, wait
 
-from inquest_client.dask import Recorder
+from inquest_client.dask import Recorder, _recorders
 
 
 def work(seconds: float, *_: object) -> None:
@@ -93,6 +93,16 @@ class Dask(Recorded):
             self.start_node()
             assert_same()
             self.assertIsNone(self.whole("task", without))
+
+    def test_a_recorder_that_was_replaced_leaves_its_successor_whole(self) -> None:
+        socket = os.path.realpath(self.socket)
+        with self.recorded(1) as client:
+            client.register_plugin(Recorder(f"{socket}-mistyped"))
+            client.register_plugin(Recorder(socket))
+            self.wait_until(lambda: not _recorders[f"{socket}-mistyped"]._wrappers)
+            _kept = client.scatter({"given": 1})
+            self.wait_until(lambda: "given" in "".join(self.whole("task", now()) or []))
+            _recorders[f"{socket}-mistyped"]._feed.close(0)
 
     def test_complete_answers_are_true_while_the_scheduler_is_paused_and_killed(self) -> None:
         samples: list[tuple[str, list[str], bool]] = []

@@ -1,6 +1,7 @@
 """Feeds and the Dask plugin against a real node. INQUEST names the binary."""
 
 import contextlib
+import errno
 import functools
 import itertools
 import json
@@ -22,7 +23,7 @@ from test_node import HOST, INQUEST, PATIENCE, free_ports
 
 from inquest_client import Feed, InquestError, Node, drop, fact, put
 from inquest_client.connection import Connection
-from inquest_client.feed import STALL_MS
+from inquest_client.feed import CHANGES_PER_LINE, STALL_MS
 from inquest_client.polls import ROUTINE, Polls
 from inquest_client.spelling import differences
 
@@ -369,6 +370,78 @@ class Feeds(OneNode):
             feed.replace("worker", [["w", "all along"]])
             tables = [self.whole("worker", at) for at in (early, just_before, now())]
             self.assertEqual(tables, [None, None, ['worker(w, "all along")']])
+
+    def test_neither_a_change_nor_a_refused_table_stands_for_a_whole_table(self) -> None:
+        for is_refused in (True, False):
+            with Feed(self.socket, "dask") as feed:
+                if is_refused:
+                    with self.assertLogs("inquest_client.feed"):
+                        feed.replace("task", [["a" * 300, "done", "none"]])
+                        self.wait_until(lambda: feed.error)
+                feed.replace("task", [])
+                feed.observe([drop("worker(w)")])
+                at = now()
+                self.assertEqual([self.whole(it, at) for it in ("task", "worker")], [[], None])
+
+    def test_a_table_of_new_rules_is_a_gap_until_it_is_given(self) -> None:
+        rules = self.socket.parents[1] / "new.rules"
+        rules.write_text(RULES.read_text() + "observed pool(name: text) from dask.\n")
+        with Feed(self.socket, "dask") as feed:
+            feed.observe([put("worker(w, w)")])
+            self.assertEqual(self.whole("task", now()), [])
+            self.output("roster", "rules", str(rules))
+            self.wait_until(lambda: "pool" in feed._listed())
+            self.assertIsNone(self.whole("pool", now()))
+            with feed._changed:
+                feed._seen -= 2 * STALL_MS
+                feed.renew()
+            self.assertIsNone(self.whole("pool", now()))
+            feed.replace("pool", [])
+            self.assertEqual(self.whole("pool", now()), [])
+
+    def test_a_feed_vouches_for_no_table_that_an_operator_has_changed(self) -> None:
+        with Feed(self.socket, "dask") as feed, self.assertLogs("inquest_client.feed"):
+            feed.replace("worker", [["w", "w"]])
+            self.whole("worker", now())
+            self.output("drop", "s", "worker(w)")
+            self.wait_until(lambda: not feed.is_whole)
+            stale = now()
+            feed.replace("worker", [["w", "w"]])
+            tables = [self.whole("worker", at) for at in (stale, now())]
+        self.assertEqual(tables, [None, ["worker(w, w)"]])
+
+    def test_a_feed_that_is_closed_within_a_table_gives_no_more_of_it(self) -> None:
+        def close_after(it: Connection, line: dict[str, Any], send: Any = Connection.send) -> None:
+            send(it, line)
+            if line.get("found"):
+                feed.close(0)
+
+        others = set(threading.enumerate())
+        with unittest.mock.patch.object(Connection, "send", close_after):
+            feed = Feed(self.socket, "dask")
+            feed.replace("worker", [[it, "w"] for it in range(3 * CHANGES_PER_LINE)])
+            self.wait_until(lambda: set(threading.enumerate()) <= others)
+        self.assertEqual(len(feed._state("worker")), CHANGES_PER_LINE)
+
+    def test_a_forked_child_cannot_use_its_parents_feed(self) -> None:
+        with Feed(self.socket, "dask") as feed:
+            feed.replace("worker", [])
+            if not (child := os.fork()):
+                try:
+                    feed.observe([put("worker(w, w)")])
+                except InquestError:
+                    os._exit(feed.is_whole)
+                os._exit(2)
+            self.assertEqual(os.waitpid(child, 0)[1], 0)
+
+    def test_a_feed_outlasts_a_lack_of_file_descriptors(self) -> None:
+        lack = OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+        with unittest.mock.patch("socket.socket", side_effect=lack) as make:
+            feed = Feed(self.socket, "dask")
+            feed.replace("worker", [["w", "w"]])
+            self.wait_until(lambda: make.called)
+        with feed:
+            self.assertEqual(self.whole("worker", now()), ["worker(w, w)"])
 
     def test_a_feed_whose_polls_have_stopped_vouches_for_nothing_until_the_next(self) -> None:
         names = (f"name-{it}" for it in itertools.count())

@@ -21,7 +21,7 @@ pub struct Write {
     /// Whether someone waits for the confirmation, so that the block should close early.
     pub urgent: bool,
     /// For a write that begins with a lease: the write before it in the feed's run. Unless that
-    /// was logged whole, this one is refused.
+    /// was logged whole, this one is refused. Any other write has one if a feed's connection gave it.
     pub follows: Option<u64>,
 }
 

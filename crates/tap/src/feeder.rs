@@ -26,6 +26,8 @@ const CHANGES_PER_LINE: usize = 1_024;
 const RENEWAL_MS: u64 = 200;
 /// After a refusal, the node is left alone for this long.
 const PAUSE: Duration = Duration::from_secs(5);
+/// A tap that runs renews its lease several times within this.
+const RIVAL_WAIT: Duration = Duration::from_millis(1_500);
 /// How often a node whose rules lack a table is asked whether it has new ones.
 const RULES_EVERY: Duration = Duration::from_secs(5);
 
@@ -116,6 +118,12 @@ impl Feeder<'_> {
         let mut mirror = Mirror::new(self.peers.clone(), lacking.clone());
         let Standing { logged, has_ended, is_confirmed } =
             state(&stream, &mut replies, &mut mirror, &lacking)?;
+        if logged > 0 && !self.spool.has(logged) && is_fed(socket, logged)? {
+            self.void_until = self.spool.abandon_run();
+            self.spool.release(self.void_until);
+            thread::sleep(PAUSE);
+            bail!("another tap feeds it; give each tap a node of its own");
+        }
         let logged = self.spool.own_offset(logged);
         if has_ended {
             self.void_until = self.spool.abandon_run();
@@ -237,6 +245,21 @@ fn has_new_tables(socket: &Path, lacking: &[&str]) -> bool {
         lacking_tables(&mut BufReader::new(stream))
     };
     ask().is_ok_and(|now| now != lacking)
+}
+
+/// Whether somebody moves the lease on from that sequence.
+fn is_fed(socket: &Path, sequence: u64) -> Result<bool> {
+    thread::sleep(RIVAL_WAIT);
+    let stream = UnixStream::connect(socket)?;
+    let mut replies = BufReader::new(&stream);
+    writeln!(&stream, "{}", json!({"watch": [FEED]}))?;
+    loop {
+        let Reply { kind, message, changes, .. } = next_reply(&mut replies)?;
+        ensure!(kind != "error", "{}", message.unwrap_or_default());
+        if kind == "state" {
+            return Ok(changes.iter().any(|it| it.values.get(2) != Some(&json!(sequence))));
+        }
+    }
 }
 
 /// Mirrors what the node holds once all earlier batches are logged.

@@ -101,6 +101,16 @@ impl Spool {
         if offset > self.state.lock().end() { 0 } else { offset }
     }
 
+    /// Whether that is the offset of a record here, or just after one.
+    pub fn has(&self, offset: u64) -> bool {
+        let state = self.state.lock();
+        state
+            .segments
+            .range(..=offset)
+            .next_back()
+            .is_some_and(|(at, length)| offset <= at + length)
+    }
+
     pub fn read_from(&self, offset: u64) -> Reader<'_> {
         Reader { spool: self, segment: None, offset, is_broken: false }
     }

@@ -111,13 +111,14 @@ async fn converse(app: App, stream: PlainStream, turn: Turn) -> io::Result<()> {
     let (submitted, to_log) = mpsc::channel(MAX_OPEN_CHANGES);
     let (logged, to_confirm) = mpsc::channel(MAX_UNCONFIRMED);
     let (watches, watched) = mpsc::channel(1);
+    let runs = Runs::new(app.cluster().latest_program().clone());
     let _ = replies.try_send(Outgoing::hello(&app));
     let mut helpers = JoinSet::new();
     helpers.spawn(report_logged(to_log, logged, replies.clone()));
     helpers.spawn(report_confirmed(to_confirm, replies.clone()));
     let mut write = pin!(write(&app, writer, outgoing, watched));
     {
-        let mut read = pin!(read(&app, &mut reader, turn, submitted, watches, replies));
+        let mut read = pin!(read(&app, &mut reader, turn, runs, submitted, watches, replies));
         tokio::select! {
             result = &mut read => result?,
             result = &mut write => return read.await.and(result),
@@ -140,12 +141,13 @@ async fn read(
     app: &App,
     reader: &mut OwnedReadHalf,
     mut turn: Turn,
+    mut runs: Runs,
     submitted: mpsc::Sender<Submitted>,
     watches: mpsc::Sender<Vec<TableId>>,
     replies: mpsc::Sender<Outgoing>,
 ) -> io::Result<()> {
     let (mut reader, mut line) = (BufReader::with_capacity(64 << 10, reader), Vec::new());
-    let (open, mut runs) = (Arc::new(Semaphore::new(MAX_OPEN_CHANGES)), Runs::default());
+    let open = Arc::new(Semaphore::new(MAX_OPEN_CHANGES));
     loop {
         if next_line(&mut reader, &mut line).await? == 0 {
             return Ok(());
@@ -164,12 +166,15 @@ async fn read(
         match Incoming::parse(&line, &app.gauges.board) {
             Ok(Incoming::Blank) => {}
             Ok(Incoming::Watch(tables)) => drop(watches.send(tables).await),
-            Ok(Incoming::Batch { id, changes, run, author, urgent }) => {
+            Ok(Incoming::Batch { id, changes, run, mut author, urgent }) => {
+                if let Some((run, author)) = run.as_ref().zip(author.as_mut()) {
+                    runs.leave_out_new_tables(run, app.cluster().latest_program(), &mut author.who);
+                }
                 turn.wait().await;
                 let count = changes.len().min(MAX_WRITE_TUPLES) as u32;
                 let room =
                     open.clone().acquire_many_owned(count).await.map_err(io::Error::other)?;
-                let follows = run.as_ref().and_then(|run| runs.last_of(run));
+                let follows = runs.last_of(run.as_ref());
                 let ticket = app.submit_after(follows, changes, author, urgent).await;
                 let leases = usize::from(run.is_some());
                 run.into_iter().for_each(|run| runs.extend(run, ticket.id));

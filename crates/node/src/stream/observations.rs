@@ -1,11 +1,12 @@
 //! What a feed's batch says beside its changes: their time, their causes, and its lease.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use inquest_check::observed::Stamp;
 use inquest_net::Change;
 use inquest_roster::Time;
-use inquest_rules::{Columns, Observed, Value};
+use inquest_rules::{Columns, Observed, Program, Value};
 use serde::Deserialize;
 
 use crate::board::Board;
@@ -39,17 +40,45 @@ pub(super) struct Lease {
 /// A feed's name, and its `since` as it was given.
 pub(super) type Run = (String, Option<u64>);
 
-/// For each feed of one connection: its `since`, and its last write, or 0 if that was never queued.
-#[derive(Default)]
+/// The runs of the feeds on one connection.
 pub(super) struct Runs {
+    /// For each feed: its `since`, and its last write, or 0 if that was never queued.
     last: HashMap<String, (Option<u64>, u64)>,
+    /// The rules at the greeting, and for each feed those when it last began a further run.
+    greeted: Arc<Program>,
+    known: HashMap<String, Arc<Program>>,
     /// Whether a line has been turned down, which may have been of any feed.
     has_skipped: bool,
 }
 
 impl Runs {
-    /// The write that must be in the log before the next of this run.
-    pub fn last_of(&self, (feed, since): &Run) -> Option<u64> {
+    pub fn new(greeted: Arc<Program>) -> Self {
+        Self { last: HashMap::new(), greeted, known: HashMap::new(), has_skipped: false }
+    }
+
+    /// Adds to the note of a lease the tables that are newer than its run, which cannot have given them.
+    pub fn leave_out_new_tables(
+        &mut self,
+        (feed, since): &Run,
+        now: &Arc<Program>,
+        who: &mut String,
+    ) {
+        if self.last.get(feed).is_some_and(|(began, _)| began != since) {
+            self.known.insert(feed.clone(), now.clone());
+        }
+        let known = self.known.get(feed).unwrap_or(&self.greeted);
+        let fed = now.table_named(feed).map(|it| Observed::From(it.id));
+        for table in now.tables().iter().filter(|it| it.observed == fed) {
+            if known.table(table.id).is_none_or(|it| it.observed != fed) {
+                Stamp::append_ungiven(who, table.id);
+            }
+        }
+    }
+
+    /// The write that must be in the log before the next of this run. For a batch without a lease, any
+    /// write of a feed shows that the connection is a feed's.
+    pub fn last_of(&self, run: Option<&Run>) -> Option<u64> {
+        let Some((feed, since)) = run else { return self.last.values().map(|it| it.1).max() };
         match self.last.get(feed) {
             Some((began, write)) => (began == since).then_some(*write),
             None => self.has_skipped.then_some(0),

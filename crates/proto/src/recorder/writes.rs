@@ -7,8 +7,9 @@ mod remnants;
 mod restoring;
 mod watches;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
+use inquest_check::observed::Stamp;
 use inquest_log::{Head, Note};
 use inquest_roster::{Position, Time};
 use inquest_rules::{Engine, Facts, Kind, Refused, TableId, Tuple};
@@ -39,7 +40,7 @@ pub(super) struct Writes {
     owed: owed::OwedChoices,
     remnants: remnants::Remnants,
     runs: leases::Runs,
-    unleased: leases::Unleased,
+    unleased: BTreeMap<TableId, leases::Unleased>,
 }
 
 impl Recorder {
@@ -82,6 +83,10 @@ impl Recorder {
         let logged_before = self.scribe.block_bytes();
         self.writes.spent = Some(Spent::default());
         let lease = self.lease_of(&mut tuples);
+        let is_stamped = author.as_ref().is_some_and(|it| Stamp::split(&it.who).1.is_some());
+        if lease.is_none() && follows.is_none() && !is_stamped {
+            self.end_runs_for_outsider(&tuples);
+        }
         let mut unleased = lease.as_ref().and_then(|lease| self.why_not_renew(lease, follows));
         let of_lease = author.clone().filter(|_| lease.is_some()).map(note_of);
         let note = author.map(|author| note_of(self.for_observations(author, &tuples)));

@@ -221,3 +221,18 @@ fn a_table_that_the_rules_lack_is_left_out_until_they_have_it() {
     writer.append(&policy(2_000)).unwrap();
     assert!(node.read()["changes"][0]["put"].as_str().unwrap().starts_with("condition("));
 }
+
+#[test]
+fn a_tap_gives_nothing_to_a_node_that_another_tap_feeds() {
+    let folder = tempfile::tempdir().unwrap();
+    let (socket, spool) =
+        (folder.path().join("socket"), Arc::new(Spool::open(folder.path(), 1 << 20).unwrap()));
+    let listener = UnixListener::bind(&socket).unwrap();
+    spool.begin_run().unwrap().append(&record(0)).unwrap();
+    std::thread::spawn(move || crate::feeder::feed(&socket, &Default::default(), &spool));
+    let mut node = Node::accept(&listener, &json!(7), false);
+    let mut again = Node::greet(&listener, &OPTIONAL_TABLES);
+    assert_eq!(again.read(), json!({"watch": ["bgp"]}));
+    again.write(&json!({"type": "state", "changes": [{"table": "bgp", "values": [0, 0, 8]}]}));
+    assert!(node.0.fill_buf().unwrap().is_empty());
+}

@@ -10,7 +10,8 @@ use crate::{Author, Write};
 const SINCE: u64 = 1 << 40;
 
 fn node() -> Wire {
-    let mut wire = Wire::with_rules(1, 0, "feed f. observed o(n: int -> a: text) from f.");
+    let rules = "feed f. observed o(n: int -> a: text) from f. feed g. observed p(n: int) from g.";
+    let mut wire = Wire::with_rules(1, 0, rules);
     wire.run(100);
     wire.block_bytes = 1 << 20;
     wire.restart(0);
@@ -29,13 +30,24 @@ fn give(wire: &mut Wire, id: u64, follows: Option<u64>, since: u64, count: u64) 
     wire.holds(0, &format!("o({})", id << 16))
 }
 
+/// A batch of a feed that holds its lease back.
+fn drop_unleased(wire: &mut Wire, texts: impl Iterator<Item = String>, seen: Time) {
+    wire.try_write(0, texts, false, Some(seen_at(seen))).unwrap();
+}
+
+fn seen_at(seen: Time) -> Author {
+    let mut author = Author { who: String::new(), why: String::new() };
+    Stamp { seen, ..Stamp::default() }.append_to(&mut author.who);
+    author
+}
+
 #[test]
 fn a_refused_observation_ends_its_run_even_through_a_restart() {
     let mut wire = node();
     assert!(give(&mut wire, 1, None, SINCE, 1) && give(&mut wire, 2, Some(1), SINCE, 5_000));
     wire.run(2_000);
     assert!(!wire.ends[0].refusals.is_empty());
-    wire.write(0, (0..5_000).map(|n| format!("o({}, x)", 2 << 16 | n)), false);
+    drop_unleased(&mut wire, (0..5_000).map(|n| format!("o({}, x)", 2 << 16 | n)), Time(SINCE));
     assert!(!give(&mut wire, 3, Some(2), SINCE, 1));
     wire.run(2_000);
     wire.restart(0);
@@ -58,9 +70,7 @@ fn see(wire: &mut Wire, n: u64, seen: Time, since: Option<Time>) -> (Stamp, Stri
     let lease = since.map(|since| format!("f({}, {}, {n})", since.0, seen.0));
     let texts = lease.into_iter().chain([format!("o({n}, a{})", wire.now.0)]);
     let tuples = texts.map(|text| (program.parse_tuple(&text, roster).unwrap(), true)).collect();
-    let mut author = Author { who: String::new(), why: String::new() };
-    Stamp { seen, ..Stamp::default() }.append_to(&mut author.who);
-    let write = Write { id: n, tuples, author: Some(author), urgent: false, follows: None };
+    let write = Write { id: n, tuples, author: Some(seen_at(seen)), urgent: false, follows: None };
     let now = wire.moment(0);
     wire.ends[0].recorder.write(now, write).unwrap();
     wire.run(2_000);
@@ -97,4 +107,15 @@ fn ahead_of_the_lease_only_the_changes_of_one_key_keep_their_order() {
     let dates =
         [(1, late), (2, early), (1, early)].map(|(n, seen)| see(&mut wire, n, seen, None).0.seen);
     assert_eq!(dates, [late, early, late]);
+}
+
+#[test]
+fn the_many_keys_of_one_feed_date_no_change_of_another() {
+    let mut wire = node();
+    let (early, late) = (wire.now.minus_ms(1_000), wire.now.minus_ms(100));
+    for batch in 0..70 {
+        drop_unleased(&mut wire, (0..1_000).map(|n| format!("p({})", batch * 1_000 + n)), late);
+        wire.run(200);
+    }
+    assert_eq!(see(&mut wire, 100, early, Some(early)).0.seen, early);
 }

@@ -23,7 +23,7 @@ const ENDED: &str = "the node lacks a part of this run of the feed; begin anothe
 /// For each feed whose run is unbroken, its last write.
 pub(super) type Runs = BTreeMap<TableId, u64>;
 
-/// When the keys last changed that batches without a lease have given. A key's changes keep their order.
+/// When the keys last changed that a feed has given without a lease. A key's changes keep their order.
 #[derive(Default)]
 pub(super) struct Unleased {
     seen: HashMap<Tuple, Time>,
@@ -100,12 +100,15 @@ impl Recorder {
         let tables = tuples.iter().filter_map(|(tuple, _)| program.table(tuple.table())?.observed);
         let feeds =
             tables.filter_map(|it| if let Observed::From(feed) = it { Some(feed) } else { None });
+        let feeds = feeds.unique().collect_vec();
         let leased =
-            feeds.unique().filter_map(|feed| self.last_lease(feed)).map(|it| Time(it.until));
+            feeds.iter().filter_map(|&feed| self.last_lease(feed)).map(|it| Time(it.until));
         let until = leased.fold(stamp.seen, Time::max);
         let is_leased =
             tuples.first().and_then(|it| self.lease(&it.0)).is_some_and(|it| it.until >= until.0);
-        let until = self.writes.unleased.date(until, tuples, is_leased);
+        let until = feeds.iter().fold(until, |until, &feed| {
+            self.writes.unleased.entry(feed).or_default().date(until, tuples, is_leased)
+        });
         let (mut who, mut why) = (text.to_owned(), author.why.clone());
         if until.ms_since(stamp.seen) > SLIGHTLY_LATE_MS {
             let late = format!("reported late, with the time {}", stamp.seen);
@@ -146,6 +149,20 @@ impl Recorder {
                 self.last_lease(feed).is_some_and(|it| it.until > write.time.0)
             }
             observed => observed.is_some(),
+        }
+    }
+
+    /// Ends the run of each feed whose tables somebody else is about to write. The sequence that
+    /// this leaves is no feed's own, which tells the feed to give its whole tables again.
+    pub(super) fn end_runs_for_outsider(&mut self, tuples: &[(Tuple, bool)]) {
+        let kinds = tuples.iter().filter_map(|(tuple, _)| self.observed(tuple));
+        for kind in kinds.dedup().collect_vec() {
+            if let Observed::From(feed) = kind
+                && let Some(Lease { until, .. }) = self.last_lease(feed)
+            {
+                let now = self.scribe.time.0;
+                self.end_run(feed, [now.max(until) + 1, until, now]);
+            }
         }
     }
 
