@@ -30,6 +30,7 @@ const HARD_RESET: u8 = 9;
 
 const MULTIPROTOCOL: u8 = 1;
 const EXTENDED_NEXT_HOP: u8 = 5;
+const EXTENDED_MESSAGE: u8 = 6;
 const GRACEFUL_RESTART: u8 = 64;
 const LONG_ASN: u8 = 65;
 const ADD_PATH: u8 = 69;
@@ -50,6 +51,8 @@ const LARGE_COMMUNITIES: u8 = 32;
 const KEPT: [u8; 7] =
     [AS_PATH, NEXT_HOP, MED, LOCAL_PREF, COMMUNITIES, AS4_PATH, LARGE_COMMUNITIES];
 const EXTENDED_LENGTH: u8 = 0x10;
+/// BIRD keeps a quarter of a plain message free for prefixes, and a reflector adds attributes.
+const MAX_PLAIN_ATTRIBUTE_BYTES: usize = 3_000;
 
 #[derive(Debug, PartialEq)]
 pub enum Message {
@@ -78,6 +81,8 @@ pub struct Open {
     pub marks_refresh: bool,
     /// Whether its IPv4 routes may have IPv6 next hops (RFC 8950).
     pub mixes_families: bool,
+    /// Whether its messages may have over 4,096 bytes (RFC 8654).
+    pub has_long_messages: bool,
     /// Whether it knows long-lived graceful restart (RFC 9494), and whether it asks its peer to
     /// keep its routes in that way.
     pub knows_stale_routes: bool,
@@ -94,8 +99,18 @@ pub struct Update {
     pub end_of_rib: Option<Family>,
     /// Whether a path or a set of communities was too long to keep whole.
     pub is_shortened: bool,
+    /// Whether a daemon may need an extended message to pass its attributes on.
+    pub is_long: bool,
     /// Whether its announcements count as withdrawals, since an attribute is malformed (RFC 7606).
     pub is_malformed: bool,
+}
+
+impl Update {
+    /// Those of which it announces a route.
+    pub fn families(&self) -> impl Iterator<Item = Family> + Clone {
+        let prefixes = || self.announced.iter().filter_map(|(list, _)| list.first());
+        Family::ALL.into_iter().filter(move |it| prefixes().any(|first| it.has(&first.0)))
+    }
 }
 
 /// How one direction of a session is encoded. It has to be guessed if the OPENs were not seen.
@@ -162,6 +177,7 @@ fn open(mut rest: &[u8]) -> Option<Open> {
         while let Some([code]) = take(&mut capabilities).filter(|_| kind == CAPABILITIES) {
             is_multiprotocol |= code == MULTIPROTOCOL;
             open.marks_end |= code == GRACEFUL_RESTART;
+            open.has_long_messages |= code == EXTENDED_MESSAGE;
             open.marks_refresh |= code == ENHANCED_REFRESH;
             let value = sized(&mut capabilities, false)?;
             if code == LONG_LIVED {
@@ -189,10 +205,13 @@ fn open(mut rest: &[u8]) -> Option<Open> {
     Some(open)
 }
 
-/// A hard reset has the real reason inside it (RFC 8538).
+/// A hard reset has the real reason inside it (RFC 8538). GoBGP's may have just a length and words,
+/// whose first letter is no subcode.
 fn notification(body: Bytes) -> String {
     match body[..] {
-        [CEASE, HARD_RESET, _, _, ..] => format!("{} (hard reset)", reason(body.slice(2..))),
+        [CEASE, HARD_RESET, 1..=9, ..b' ', ..] => {
+            format!("{} (hard reset)", reason(body.slice(2..)))
+        }
         _ => reason(body),
     }
 }
@@ -218,10 +237,10 @@ fn reason(body: Bytes) -> String {
         _ => "protocol error".into(),
     };
     // RFC 9003: the operator's own words.
-    let words = message
-        .data
-        .get(1..)
-        .filter(|words| code == CEASE && matches!(subcode, 2 | 4) && !words.is_empty());
+    let is_bare = subcode == HARD_RESET && matches!(message.data[..], [_, 0x20..=0xff, ..]);
+    let words = message.data.get(1..).filter(|words| {
+        code == CEASE && (matches!(subcode, 2 | 4) || is_bare) && !words.is_empty()
+    });
     let words =
         words.map(|words| format!(": {}", String::from_utf8_lossy(&words[..words.len().min(255)])));
     format!("NOTIFICATION {code}/{subcode}, {name}{}", words.unwrap_or_default())
@@ -238,7 +257,7 @@ fn update(mut rest: &[u8], encoding: Option<&Encoding>) -> Option<Update> {
     let (mut kept, mut reached) = (Vec::new(), vec![(list(rest, Family::V4)?, None)]);
     let mut lacking =
         Vec::from_iter([ORIGIN].into_iter().chain((!rest.is_empty()).then_some(NEXT_HOP)));
-    let mut is_seen = [false; 256];
+    let (mut is_seen, mut passed_on) = ([false; 256], 0);
     while !attributes.is_empty() {
         let whole = attributes;
         let [flags, kind] = take(&mut attributes)?;
@@ -250,6 +269,7 @@ fn update(mut rest: &[u8], encoding: Option<&Encoding>) -> Option<Update> {
         }
         lacking.retain(|&needed| needed != kind);
         update.is_malformed |= !is_sound(flags, kind, value);
+        passed_on += if kind == MP_REACH || kind == MP_UNREACH { 0 } else { value.len() + 4 };
         if KEPT.contains(&kind) {
             kept.extend(&whole[..whole.len() - attributes.len()]);
         } else if kind == MP_REACH || kind == MP_UNREACH {
@@ -276,6 +296,7 @@ fn update(mut rest: &[u8], encoding: Option<&Encoding>) -> Option<Update> {
             None => read(AsnLength::Bits32).or_else(|| read(AsnLength::Bits16)),
         }?;
         update.is_shortened = shorten(&mut shared);
+        update.is_long = passed_on > MAX_PLAIN_ATTRIBUTE_BYTES;
         update.announced.extend(reached.into_iter().map(|(destinations, next_hop)| {
             (
                 destinations,
@@ -304,7 +325,7 @@ fn is_sound(flags: u8, kind: u8, value: &[u8]) -> bool {
     fits && flags & (OPTIONAL | TRANSITIVE) == class
 }
 
-/// A set counts as its members in order, and a confederation's segments are left out.
+/// A set counts as its members in order, and a confederation's members count as any other AS.
 fn path_attributes(bytes: Bytes, length: &AsnLength) -> Option<Attributes> {
     let parsed = parse_attributes(bytes, length, false, None, None, None).ok()?;
     let mut kept = Attributes {
@@ -313,15 +334,11 @@ fn path_attributes(bytes: Bytes, length: &AsnLength) -> Option<Attributes> {
         ..Attributes::default()
     };
     kept.next_hop = parsed.next_hop().unwrap_or(kept.next_hop);
-    for segment in parsed
-        .as_path()
-        .and(parsed.effective_as_path())?
-        .iter_segments()
-        .filter(|it| !it.is_confed())
-    {
+    for segment in parsed.as_path().and(parsed.effective_as_path())?.iter_segments() {
         let start = kept.path.len();
         kept.path.extend(segment.iter().map(|&asn| u32::from(asn)));
-        if matches!(segment, models::AsPathSegment::AsSet(_)) {
+        if matches!(segment, models::AsPathSegment::AsSet(_) | models::AsPathSegment::ConfedSet(_))
+        {
             kept.path[start..].sort_unstable();
         }
     }
@@ -370,16 +387,19 @@ fn shorten(Attributes { path, communities, .. }: &mut Attributes) -> bool {
     is_cut
 }
 
-/// Read without identifiers, a list that has them is full of very short prefixes. One default
-/// route is usual.
+/// Identifiers are small numbers. So read without them, a list that has them begins with the default
+/// route, and is full of very short prefixes.
 fn destinations(
     mut rest: &[u8],
     family: Family,
     has_ids: Option<bool>,
 ) -> Option<Vec<Destination>> {
     let Some(has_ids) = has_ids else {
-        let readings =
+        let mut readings =
             [false, true].into_iter().filter_map(|it| destinations(rest, family, Some(it)));
+        if rest.first() != Some(&0) {
+            return readings.next();
+        }
         return readings.min_by_key(|list| {
             let has_default = list.iter().any(|it| it.0.prefix_len() == 0);
             list.iter().filter(|it| it.0.prefix_len() < 8).count() - usize::from(has_default)
@@ -400,10 +420,11 @@ fn destinations(
     Some(list)
 }
 
-/// Of a global and a link-local address, the first.
+/// Of a global and a link-local address, the first, unless that is `::`.
 fn next_hop(bytes: &[u8]) -> Option<IpAddr> {
     match bytes.len() {
         4 => bytes.first_chunk::<4>().copied().map(IpAddr::from),
+        32 if bytes[..16] == [0; 16] => next_hop(&bytes[16..]),
         _ => bytes.first_chunk::<16>().copied().map(IpAddr::from),
     }
 }

@@ -4,6 +4,7 @@ mod conditions;
 mod export;
 mod frr;
 mod redaction;
+mod settings;
 mod snapshot;
 mod statements;
 mod withholding;
@@ -18,6 +19,7 @@ use std::time::{Duration, Instant};
 
 use inquest_roster::Time;
 
+pub use self::settings::Settings;
 use self::snapshot::Snapshot;
 use self::statements::{changed, statements};
 use self::withholding::{hides_own_routes, withholding};
@@ -75,6 +77,7 @@ pub fn watch(config: &Config, inputs: &SyncSender<(Time, Input)>) {
                 }
             });
             give(withholding(text));
+            let _noticed_below = inputs.send((Time(0), Input::Settings(Settings::of(text))));
             if export::in_bird(&String::from_utf8_lossy(text), config.source) != Export::Unknown {
                 let _noticed_below = inputs.send((Time(0), Input::Bird));
             }

@@ -40,6 +40,7 @@ use inquest_roster::Time;
 
 use self::clock::Reading;
 pub use self::config::Config;
+pub use self::daemon_config::Settings;
 pub use self::observer::{Counters, Input, Observer};
 use self::receipts::Receipts;
 use self::run::Run;
@@ -97,6 +98,7 @@ pub fn run(config: &Config) -> Result<()> {
 /// One run of the feed.
 fn observe(config: &Config, inputs: Receiver<(Time, Input)>, spool: &Spool) -> std::io::Result<()> {
     let (mut writer, mut run) = (spool.begin_run()?, Run::new(config.port));
+    run.observer.set_own_session(config.source, config.router);
     let (mut receipts, mut reported, mut report_at) =
         (Receipts::default(), Counters::default(), Time(0));
     let began = Reading::now()?;

@@ -19,7 +19,8 @@ use self::conditions::Watch;
 use self::untold::Untold;
 use crate::bgp::{is_prefix_limit, is_timeout};
 use crate::sighting::{
-    Attributes, Destination, Export, Family, NO_PACKET, Need, Policy, Rib, Sighting, Statement,
+    Attributes, Destination, Export, Family, Mask, NO_PACKET, Need, Policy, Rib, Sighting,
+    Statement,
 };
 
 pub const TABLES: [&str; 8] =
@@ -35,6 +36,10 @@ const UNSURE: &str = "a packet was dropped, and nothing has been acknowledged si
 const NO_FAMILY: &str = "enable that family on the tap's session";
 const NO_NEXT_HOPS: &str = "enable extended next hops on the tap's session";
 const NO_STALE_ROUTES: &str = "enable long-lived graceful restart on the tap's session";
+const NO_LONG_MESSAGES: &str = "enable extended messages on the tap's session";
+const MAX_MED: &str = "under `bgp max-med`, the daemon gives the tap another MED than its own";
+const OWN_NEXT_HOP: &str = "the daemon gives the tap its own address for a link-local next hop";
+const MISSED: &str = "it missed a part of the session; refresh its routes";
 const UNTOLD: &str = "the daemon sends its peers a prefix that it keeps from the tap";
 const FILTERED: &str = "the tap's session has a filter, or is no route reflector's client";
 const REWRITTEN: &str = "the tap's session has a policy that changes attributes";
@@ -93,8 +98,8 @@ pub struct Mirror {
 struct Table {
     /// The hash of each one's attributes, and whether a whole table has yet to confirm it.
     routes: HashMap<Destination, (u64, bool)>,
-    /// The families whose whole table is on its way.
-    refreshing: BTreeSet<Family>,
+    /// The families whose whole table is on its way, and whether the tap was blind when that began.
+    refreshing: BTreeMap<Family, bool>,
     /// The families that may have stale routes, until a whole table is seen from its start.
     missed: BTreeSet<Family>,
     /// The last one that was seen to be added.
@@ -208,11 +213,7 @@ impl Mirror {
             Sighting::Found(sightings) => self.apply_as(|it| &mut it.is_found, sightings),
             Sighting::Cut(sightings) => self.apply_as(|it| &mut it.is_cut, sightings),
             Sighting::Unsure(rib, is_unsure) => {
-                let (table, peer) = (rib.table(), rib.peer());
-                let standing = self.facts.get(&tuple("blind", &[table, &peer]));
-                if standing.is_none_or(|it| *it == tuple("blind", &[table, &peer, UNSURE])) {
-                    self.set_blind(rib, is_unsure.then_some(UNSURE));
-                }
+                self.set_for_reason(rib.table(), &rib.peer(), UNSURE, is_unsure)
             }
             Sighting::Began(up) => {
                 (self.export, self.watches) = Default::default();
@@ -233,9 +234,10 @@ impl Mirror {
                 self.find_unknown(rib, &destinations, &Attributes::default());
                 self.withdraw(rib, destinations, false);
             }
-            Sighting::StartOfTable(rib, family) if self.is_blind(rib) => {
+            Sighting::StartOfTable(rib, family) => {
+                let is_blind = self.is_blind(rib);
                 let table = self.ribs.entry(rib).or_default();
-                table.refreshing.insert(family);
+                table.refreshing.insert(family, is_blind);
                 table.missed.remove(&family);
                 table
                     .routes
@@ -243,16 +245,16 @@ impl Mirror {
                     .filter(|(it, _)| family.has(&it.0))
                     .for_each(|(_, it)| it.1 = true);
             }
-            Sighting::StartOfTable(..) => {}
             Sighting::EndOfTable(rib, family) => {
-                let is_blind = self.is_blind(rib);
                 let table = self.ribs.entry(rib).or_default();
                 let stale = table.routes.iter().filter(|(it, held)| held.1 && family.has(&it.0));
                 let stale = stale.map(|(&destination, _)| destination).sorted().collect();
-                table
-                    .missed
-                    .extend((!table.refreshing.remove(&family) && is_blind).then_some(family));
-                self.withdraw(rib, stale, true);
+                let was_blind = table.refreshing.remove(&family);
+                table.missed.extend(was_blind.is_none().then_some(family));
+                if was_blind.is_none() && !self.is_blind(rib) {
+                    self.set_blind(rib, Some(MISSED));
+                }
+                self.withdraw(rib, stale, was_blind != Some(false));
             }
             Sighting::Blind(rib, None)
                 if self.ribs.get(&rib).is_some_and(|it| !it.missed.is_empty()) =>
@@ -276,6 +278,23 @@ impl Mirror {
                     true => _ = [Rib::Heard(peer), Rib::Sent(peer)].map(|it| self.doubt_held(it)),
                     false => self.clear(peer, true),
                 }
+            }
+            Sighting::Tried { peer, local } => {
+                let (address, local) = (peer.to_string(), local.to_string());
+                if let Some(node) = self.peers.get(&peer).cloned()
+                    && !self.facts.contains_key(&tuple("neighbor", &[&address]))
+                {
+                    self.set("neighbor", &[&address], Some(&[&node, &local]), true, "");
+                }
+            }
+            Sighting::Unseen(peers) => self.set_unseen_peers(&peers),
+            Sighting::Masked(mask, is_masked) => {
+                let (part, reason) = match mask {
+                    Mask::Med => ("MEDs", MAX_MED),
+                    Mask::NextHop(Family::V4) => ("IPv4", OWN_NEXT_HOP),
+                    Mask::NextHop(Family::V6) => ("IPv6", OWN_NEXT_HOP),
+                };
+                self.set_for_reason("route", part, reason, is_masked);
             }
             Sighting::Down { peer, by_peer, reason } => {
                 if !by_peer && is_prefix_limit(&reason) {
@@ -315,6 +334,7 @@ impl Mirror {
                     Need::Family(Family::V6) => ("route", "IPv6", NO_FAMILY),
                     Need::MixedFamilies => ("route", "IPv4 via IPv6", NO_NEXT_HOPS),
                     Need::StaleRoutes => ("selected", "stale routes", NO_STALE_ROUTES),
+                    Need::LongMessages => ("selected", "long routes", NO_LONG_MESSAGES),
                 };
                 self.set_unseen(table, part, is_lacking.then_some(reason));
             }
@@ -391,8 +411,11 @@ impl Mirror {
         for &destination in destinations {
             self.compare_with_best(rib, destination);
             let table = self.ribs.entry(rib).or_default();
-            let is_found =
-                is_found || table.refreshing.iter().any(|family| family.has(&destination.0));
+            let is_found = is_found
+                || table
+                    .refreshing
+                    .iter()
+                    .any(|(it, &was_blind)| was_blind && it.has(&destination.0));
             let held = table.routes.insert(destination, (hash, false));
             if held.is_none() && !is_found {
                 table.newest = Some((destination, self.now));
@@ -429,8 +452,39 @@ impl Mirror {
         }
     }
 
+    /// Nothing ends the blindness to a peer that may have a session which the tap cannot follow.
     fn set_blind(&mut self, rib: Rib, reason: Option<&str>) {
-        self.set_unseen(rib.table(), &rib.peer(), reason);
+        let peer = rib.peer();
+        if !self.facts.contains_key(&tuple("blind", &["session", &peer])) {
+            self.set_unseen(rib.table(), &peer, reason);
+        }
+    }
+
+    fn set_unseen_peers(&mut self, peers: &BTreeMap<IpAddr, String>) {
+        let address = |key: &String| {
+            key.strip_prefix(r#"blind("session",""#)?.strip_suffix("\")")?.parse().ok()
+        };
+        for peer in self.facts.keys().filter_map(address).collect_vec() {
+            if !peers.contains_key(&peer) {
+                self.set_unseen("session", &peer.to_string(), None);
+                let reason = self.up.contains(&peer).then_some(MISSED);
+                [Rib::Heard(peer), Rib::Sent(peer)]
+                    .into_iter()
+                    .for_each(|it| self.set_blind(it, reason));
+            }
+        }
+        for ((peer, reason), table) in peers.iter().cartesian_product(["session", "heard", "sent"])
+        {
+            self.set_unseen(table, &peer.to_string(), Some(reason));
+        }
+    }
+
+    /// Leaves a blindness for any other reason as it is.
+    fn set_for_reason(&mut self, table: &str, part: &str, reason: &str, is_blind: bool) {
+        let standing = self.facts.get(&tuple("blind", &[table, part]));
+        if standing.is_none_or(|it| *it == tuple("blind", &[table, part, reason])) {
+            self.set_unseen(table, part, is_blind.then_some(reason));
+        }
     }
 
     fn set_unseen(&mut self, table: &str, part: &str, reason: Option<&str>) {

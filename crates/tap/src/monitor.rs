@@ -194,7 +194,7 @@ fn excess(count: u32, over: u32) -> u64 {
 /// An OPEN in the daemon's own AS. It offers both families, graceful restart for the End-of-RIB, and
 /// route refresh with markers, for a daemon that sends no End-of-RIB. It takes
 /// IPv6 next hops for IPv4 routes (RFC 8950), or the daemon would give its own address in their place,
-/// and long-lived stale routes (RFC 9494), or it would withdraw them.
+/// and long-lived stale routes (RFC 9494) and extended messages (RFC 8654), or it would keep some paths back.
 ///
 /// It says that it has just restarted. A daemon that restarts itself then leaves the tap out when it
 /// counts the peers whose tables it needs, so the tap neither prolongs that wait nor ends it early.
@@ -205,7 +205,7 @@ fn reply(asn: u32) -> Vec<u8> {
     let capabilities = [
         &families[..],
         &ipv6_next_hops,
-        &[2, 0, 70, 0],
+        &[2, 0, 6, 0, 70, 0],
         &[64, 2, 0x80, 0],
         &stale_routes,
         &[65, 4],

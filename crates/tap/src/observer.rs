@@ -2,6 +2,7 @@
 
 mod best;
 mod connection;
+mod masks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -11,12 +12,17 @@ use inquest_roster::Time;
 
 use self::best::Best;
 use self::connection::{Connection, Happening, Side};
+use self::masks::Masks;
+use crate::Settings;
 use crate::packet::Packet;
 use crate::sighting::{NO_PACKET, Rib, Sighting};
 
 /// Anyone can make the daemon's port see packets, so beyond this many only the kernel's list counts.
 const MAX_CONNECTIONS: usize = 4_096;
 const MAX_STRAYS: usize = 1_024;
+const TWO_CONNECTIONS: &str = "that address has two connections";
+const LOCAL_SESSION: &str = "it has a session within this machine that does not end at `router`";
+const OTHER_PORT: &str = "its session has another port than the tap reads";
 
 /// The local end of a connection, and then the peer's.
 pub type Ends = (SocketAddr, SocketAddr);
@@ -46,6 +52,7 @@ pub enum Input {
     /// That session is down, for this reason.
     BestLost(String),
     Config(Sighting),
+    Settings(Settings),
     /// The configuration is that of a BIRD.
     Bird,
     /// Capture has ended.
@@ -62,33 +69,41 @@ pub struct Counters {
     pub shortened: u64,
 }
 
+#[derive(Default)]
 pub struct Observer {
     port: u16,
+    /// The addresses of the tap's own session: the tap's, and the daemon's.
+    own: Option<[IpAddr; 2]>,
+    settings: Settings,
     /// None until the first [`Input::Sockets`].
     addresses: Option<BTreeSet<IpAddr>>,
     connections: BTreeMap<Ends, Connection>,
     /// For each peer, the connection that carries its session, and since when.
     sessions: BTreeMap<IpAddr, (Ends, Time)>,
+    /// Connections that have carried routes since that time beside a session with the same peer, and
+    /// what happened on them. The kernel's next list tells a successor from a second peer.
+    rivals: BTreeMap<Ends, (Time, Vec<Happening>)>,
+    /// The peers of which the kernel last listed a connection that the tap cannot follow, and why.
+    unfollowed: BTreeMap<IpAddr, &'static str>,
+    /// What the last [`Sighting::Unseen`] said.
+    unseen: Option<BTreeMap<IpAddr, String>>,
+    /// The peers of each [`Sighting::Tried`].
+    tried: BTreeSet<IpAddr>,
     /// Packets since the last [`Input::Sockets`] between addresses of which neither was the machine's.
     strays: Vec<(Side, Vec<u8>)>,
     best: Best,
+    masks: Masks,
     counters: Counters,
     sightings: Vec<Sighting>,
 }
 
 impl Observer {
     pub fn new(port: u16) -> Self {
-        let (addresses, connections, sessions, best, counters, sightings) = Default::default();
-        Self {
-            port,
-            addresses,
-            connections,
-            sessions,
-            strays: Vec::new(),
-            best,
-            counters,
-            sightings,
-        }
+        Self { port, ..Self::default() }
+    }
+
+    pub(crate) fn set_own_session(&mut self, source: IpAddr, router: IpAddr) {
+        self.own = Some([source, router]);
     }
 
     pub fn take(&mut self, now: Time, input: Input) -> Vec<Sighting> {
@@ -102,10 +117,20 @@ impl Observer {
                 self.best.tick(now, &mut self.sightings);
             }
             Input::Best(bytes) => {
-                self.best.take(now, &bytes, &mut self.counters, &mut self.sightings)
+                let (before, none) = (self.sightings.len(), BTreeSet::new());
+                self.best.take(now, &bytes, &mut self.counters, &mut self.sightings);
+                let addresses = self.addresses.as_ref().unwrap_or(&none);
+                self.sightings[before..].iter().for_each(|it| self.masks.note(it, addresses));
+                self.masks.review(&mut self.sightings);
             }
             Input::BestLost(reason) => self.best.lose(reason, &mut self.sightings),
             Input::Config(sighting) => self.sightings.push(sighting),
+            Input::Settings(settings) => {
+                self.masks.configure(settings.max_meds.clone());
+                self.masks.review(&mut self.sightings);
+                self.settings = settings;
+                self.review_unseen();
+            }
             Input::Bird => self.best.expect_bird(&mut self.sightings),
             Input::Late | Input::Failed => {}
         }
@@ -123,7 +148,15 @@ impl Observer {
         addresses: BTreeSet<IpAddr>,
         mut established: Established,
     ) {
-        established.retain(|(_, peer), _| !is_local(&addresses, peer.ip()));
+        self.unfollowed.clear();
+        let is_inside = |ends: &Ends, _: &mut bool| is_local(&addresses, ends.1.ip());
+        for (ends, is_open) in Vec::from_iter(established.extract_if(.., is_inside)) {
+            if self.is_with_local_peer(ends) {
+                established.insert(ends, is_open);
+            } else if is_open && !self.is_with_local_peer((ends.1, ends.0)) && !self.is_own(ends) {
+                self.unfollowed.insert(ends.1.ip(), LOCAL_SESSION);
+            }
+        }
         if self.addresses.replace(addresses).is_none() {
             let peers = established.iter().filter(|it| *it.1).map(|((_, peer), _)| peer.ip());
             self.sightings.insert(0, Sighting::Began(peers.collect()));
@@ -133,6 +166,7 @@ impl Observer {
             strays.into_iter().for_each(|(side, packet)| self.packet(now, side, &packet, true));
             self.strays.clear();
         }
+        self.settle_rivals(now, read_at, &established);
         // When a link goes down, the daemon's last words never reach the wire.
         let is_gone =
             |(ends, since): &&(Ends, Time)| *since < read_at && !established.contains_key(ends);
@@ -142,6 +176,46 @@ impl Observer {
         self.connections.retain(|ends, it| it.is_kept(read_at, established.contains_key(ends)));
         established.retain(|ends, _| !self.connections.contains_key(ends));
         established.into_iter().for_each(|(ends, is_open)| self.join(now, ends, is_open));
+        self.review_unseen();
+    }
+
+    fn is_own(&self, (one, other): Ends) -> bool {
+        self.own.is_some_and(|it| it == [one.ip(), other.ip()] || it == [other.ip(), one.ip()])
+    }
+
+    /// Within this machine, only the socket at which the tap reaches the daemon is known to be the daemon's.
+    fn is_with_local_peer(&self, ends: Ends) -> bool {
+        self.own.is_some_and(|[_, router]| ends.0 == (router, self.port).into())
+            && !self.is_own(ends)
+    }
+
+    fn settle_rivals(&mut self, now: Time, read_at: Time, established: &Established) {
+        let due = Vec::from_iter(self.rivals.extract_if(.., |_, (since, _)| *since < read_at));
+        for (ends, (_, happenings)) in due {
+            match self.sessions.get(&ends.1.ip()).map(|it| it.0) {
+                Some(old) if established.contains_key(&old) => _ = self.connections.remove(&ends),
+                old => {
+                    self.review_unseen();
+                    let reason = "a new connection took its place";
+                    old.into_iter().for_each(|old| self.close(old, true, reason.into()));
+                    happenings.into_iter().for_each(|it| self.apply(now, ends, it));
+                }
+            }
+        }
+    }
+
+    fn review_unseen(&mut self) {
+        let elsewhere = self
+            .settings
+            .ports
+            .iter()
+            .filter(|(peer, port)| *port != self.port && !self.sessions.contains_key(peer));
+        let all = elsewhere.map(|it| (it.0, OTHER_PORT)).chain(self.unfollowed.clone());
+        let all = all.chain(self.rivals.keys().map(|it| (it.1.ip(), TWO_CONNECTIONS)));
+        let all = BTreeMap::from_iter(all.map(|(peer, reason)| (peer, reason.to_owned())));
+        if self.unseen.as_ref() != Some(&all) {
+            self.sightings.push(Sighting::Unseen(self.unseen.insert(all).clone()));
+        }
     }
 
     /// Takes up a connection that the kernel lists, and whose start the tap has not followed.
@@ -150,7 +224,7 @@ impl Observer {
         if !is_open {
             self.connections.insert(ends, Connection::new(peer));
         } else if self.sessions.contains_key(&peer) {
-            self.set_blind(peer, Some("that address has two connections"));
+            self.unfollowed.insert(peer, TWO_CONNECTIONS);
         } else {
             self.connections.insert(ends, Connection::joined(peer));
             self.open(now, ends, true);
@@ -179,6 +253,10 @@ impl Observer {
             _ if from.port() != self.port && to.port() != self.port => return,
             [true, false] if side == Side::Local => (from, to),
             [false, true] if side == Side::Peer => (to, from),
+            [true, true] if side == Side::Local && self.is_with_local_peer((from, to)) => {
+                (from, to)
+            }
+            [true, true] if side == Side::Peer && self.is_with_local_peer((to, from)) => (to, from),
             // It only passes through, unless the machine has a new address.
             [false, false] if self.strays.len() < MAX_STRAYS => {
                 return self.strays.push((side, packet.to_vec()));
@@ -190,8 +268,14 @@ impl Observer {
         if !is_new && !self.connections.contains_key(&ends) {
             return;
         }
-        let connection =
-            self.connections.entry(ends).or_insert_with(|| Connection::new(ends.1.ip()));
+        let (local, peer) = (ends.0.ip(), ends.1.ip());
+        let is_try = is_new && side == Side::Local && self.tried.len() < MAX_CONNECTIONS;
+        if is_try && self.tried.insert(peer) {
+            self.sightings.push(Sighting::Tried { peer, local });
+        }
+        let connection = self.connections.entry(ends).or_insert_with(|| Connection::new(peer));
+        let families = self.best.families.iter().copied();
+        connection.expect(families.filter(|&it| self.settings.families.contains(&(peer, it))));
         let happenings = match is_taken {
             true => connection.take(now, side, &segment, &mut self.counters),
             false => Vec::from_iter(connection.set_aside(&segment)),
@@ -201,18 +285,20 @@ impl Observer {
 
     fn apply(&mut self, now: Time, ends: Ends, happening: Happening) {
         let peer = ends.1.ip();
+        if let Some((_, happenings)) = self.rivals.get_mut(&ends) {
+            return happenings.push(happening);
+        }
         let current = self.sessions.get(&peer).map(|&(ends, _)| ends);
         match happening {
             Happening::Closed { side, reason } => self.close(ends, side == Side::Peer, reason),
             // Of two connections that collide, only one ever carries routes.
             Happening::Established { is_sure, .. }
                 if current == Some(ends) || current.is_some() && !is_sure => {}
-            Happening::Established { is_found, .. } => {
-                current.into_iter().for_each(|old| {
-                    self.close(old, true, "a new connection took its place".into())
-                });
-                self.open(now, ends, is_found);
+            Happening::Established { .. } if current.is_some() => {
+                self.rivals.insert(ends, (now, vec![happening]));
+                self.review_unseen();
             }
+            Happening::Established { is_found, .. } => self.open(now, ends, is_found),
             Happening::HeardMixed(path) => self.best.expect_mixed(&path, &mut self.sightings),
             Happening::Needs(need) => self.best.expect(need, &mut self.sightings),
             Happening::Seen(sighting) => {
@@ -224,6 +310,10 @@ impl Observer {
     fn open(&mut self, now: Time, ends: Ends, is_found: bool) {
         let (local, peer) = (ends.0.ip(), ends.1.ip());
         self.sessions.insert(peer, (ends, now));
+        self.review_unseen();
+        self.masks.has_link_local_peer |=
+            matches!(peer, IpAddr::V6(it) if it.is_unicast_link_local());
+        self.masks.review(&mut self.sightings);
         self.sightings.push(Sighting::Up { peer, local, is_found });
         self.set_blind(
             peer,

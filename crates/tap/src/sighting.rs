@@ -1,6 +1,6 @@
 //! What the tap has seen, as it is spooled. It does not depend on what the node holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr};
 
 use inquest_roster::Time;
@@ -71,6 +71,21 @@ pub enum Sighting {
         difference: String,
         statements: Vec<(Statement, bool)>,
     },
+    /// Whether some best path has another value of that attribute than the daemon selected.
+    Masked(Mask, bool),
+    /// All the peers that may have a session which the tap cannot follow, each with the reason.
+    Unseen(BTreeMap<IpAddr, String>),
+    /// The daemon tries to open a session.
+    Tried {
+        peer: IpAddr,
+        local: IpAddr,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Mask {
+    Med,
+    NextHop(Family),
 }
 
 /// A statement whose effect needs no policy to tell.
@@ -150,6 +165,8 @@ pub enum Need {
     MixedFamilies,
     /// Long-lived graceful restart. Without it the daemon keeps back the paths that it has marked as stale.
     StaleRoutes,
+    /// Extended messages. Without them the daemon keeps back a path with long attributes.
+    LongMessages,
 }
 
 /// A prefix, and its ADD-PATH identifier or 0.

@@ -1,6 +1,7 @@
 //! The tap without a network: captured bytes go in, and the node's changes come out.
 
 mod causes;
+mod evidence;
 mod feeding;
 mod sessions;
 mod vouching;

@@ -80,6 +80,17 @@ impl<'a> Statements<'a> {
         all.flatten()
     }
 
+    /// Whether nothing turns IPv4 off for that neighbor.
+    pub fn has_ipv4_by_default(&self, peer: IpAddr) -> bool {
+        !self.lines.iter().any(|words| match words[..] {
+            ["no", "neighbor", name, "activate"] => {
+                name.parse() == Ok(peer)
+                    || self.groups.get(name).is_some_and(|it| it.contains(&peer))
+            }
+            _ => words[..] == ["no", "bgp", "default", "ipv4-unicast"],
+        })
+    }
+
     /// The `set` statements of a map, and of those that it calls.
     pub fn actions(&self, map: &'a str) -> Vec<&Words<'a>> {
         let (mut next, mut seen, mut actions) = (vec![map], BTreeSet::from([map]), Vec::new());

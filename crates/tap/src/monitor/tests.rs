@@ -23,11 +23,11 @@ fn opened(hold_s: u8) -> (Monitor, TcpStream) {
 }
 
 #[test]
-fn the_tap_asks_for_ipv6_next_hops_and_stale_routes() {
+fn the_tap_asks_for_ipv6_next_hops_long_messages_and_stale_routes() {
     let open = parse_bgp_open_message(&mut reply(1).split_off(HEADER_BYTES).into()).unwrap();
     let ParamValue::Capacities(all) = &open.opt_params[0].param_value else { panic!("{open:?}") };
     let codes = Vec::from_iter(all.iter().map(|it| u8::from(it.ty)));
-    assert!(codes.contains(&5) && codes.contains(&71), "{codes:?}");
+    assert!([5, 6, 71].iter().all(|it| codes.contains(it)), "{codes:?}");
 }
 
 #[test]

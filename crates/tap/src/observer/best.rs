@@ -1,6 +1,7 @@
 //! The daemon's best paths, as it tells them to the tap's own session.
 
 use std::collections::BTreeSet;
+use std::mem::take;
 
 use inquest_roster::Time;
 
@@ -33,6 +34,8 @@ pub struct Best {
     /// Whether any best path has had that AS. Most daemons refuse such paths.
     selects_loops: bool,
     is_bird: bool,
+    /// Those of which the daemon has had a best path.
+    pub families: BTreeSet<Family>,
 }
 
 struct Loading {
@@ -62,7 +65,8 @@ impl Best {
                     let mixed = open.mixes_families.then_some(Need::MixedFamilies);
                     let passes_stale = open.knows_stale_routes || self.is_bird;
                     let stale = passes_stale.then_some(Need::StaleRoutes);
-                    self.offer(families.chain(mixed).chain(stale).collect(), out);
+                    let long = open.has_long_messages.then_some(Need::LongMessages);
+                    self.offer(families.chain(mixed).chain(stale).chain(long).collect(), out);
                     self.loading = Some(Loading {
                         families: open.families,
                         marks_end: open.marks_end || open.marks_refresh,
@@ -84,6 +88,7 @@ impl Best {
                         loading.families.retain(|&family| Some(family) != update.end_of_rib);
                         (loading.last_news, loading.has_begun) = (Some(now), true);
                     }
+                    self.families.extend(update.families());
                     self.selects_loops |=
                         update.announced.iter().any(|it| self.is_loop(&it.1.path));
                     if self.selects_loops && self.has_mixed_loop {
@@ -155,9 +160,9 @@ impl Best {
     }
 
     pub fn lose(&mut self, reason: String, out: &mut Vec<Sighting>) {
-        let expected = std::mem::take(&mut self.expected);
+        let (expected, families) = (take(&mut self.expected), take(&mut self.families));
         let Self { has_mixed_loop, is_bird, .. } = *self;
-        *self = Self { expected, has_mixed_loop, is_bird, ..Self::default() };
+        *self = Self { expected, families, has_mixed_loop, is_bird, ..Self::default() };
         out.push(Sighting::Blind(Rib::Best, Some(reason)));
     }
 }

@@ -136,6 +136,17 @@ impl Connection {
         Happening::Seen(Sighting::Unsure(self.rib(side), true))
     }
 
+    /// The session may carry these. Unless its OPENs were seen, it is not whole before their tables are.
+    pub fn expect(&mut self, families: impl Iterator<Item = Family>) {
+        if self.is_accepted && self.encoding(Side::Peer).is_none() {
+            for family in families {
+                let lacking =
+                    self.directions.iter_mut().filter(|it| !it.refreshed.contains(&family));
+                lacking.for_each(|it| _ = it.unrefreshed.insert(family));
+            }
+        }
+    }
+
     pub fn close(&mut self) {
         *self = Self { is_closed: true, last_packet: self.last_packet, ..Self::new(self.peer) };
     }
@@ -219,9 +230,9 @@ impl Connection {
             Message::Update(update) => {
                 counters.malformed_messages += u64::from(update.is_malformed);
                 counters.shortened += u64::from(update.is_shortened);
-                let prefixes = || update.announced.iter().filter_map(|(list, _)| list.first());
-                let families =
-                    Family::ALL.into_iter().filter(|it| prefixes().any(|first| it.has(&first.0)));
+                let families = update.families();
+                let is_long = update.is_long && side == Side::Peer;
+                out.extend(is_long.then_some(Happening::Needs(Need::LongMessages)));
                 out.extend(families.clone().map(Need::Family).map(Happening::Needs));
                 let mixed = update.announced.iter().filter(|(list, attributes)| {
                     side == Side::Peer

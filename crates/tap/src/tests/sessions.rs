@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn has(changes: &[String], start: &str) -> bool {
+pub fn has(changes: &[String], start: &str) -> bool {
     changes.iter().any(|it| it.starts_with(start))
 }
 
@@ -13,7 +13,7 @@ fn with_port(mut packet: Vec<u8>, port: u16) -> Input {
 }
 
 /// The kernel lists connections from these ports of the peer.
-fn list(wire: &mut Wire, ports: &[u16], has_spoken: bool) -> Vec<String> {
+pub fn list(wire: &mut Wire, ports: &[u16], has_spoken: bool) -> Vec<String> {
     let (local, peer): (SocketAddr, SocketAddr) = (LOCAL.parse().unwrap(), PEER.parse().unwrap());
     let established =
         ports.iter().map(|&it| ((local, (peer.ip(), it).into()), has_spoken)).collect();
@@ -23,7 +23,7 @@ fn list(wire: &mut Wire, ports: &[u16], has_spoken: bool) -> Vec<String> {
 }
 
 /// The packets of a session's start, from this port of the peer.
-fn begin(wire: &mut Wire, port: u16) {
+pub fn begin(wire: &mut Wire, port: u16) {
     for is_peer in [true, false] {
         let sequence = wire.next[usize::from(is_peer)].wrapping_sub(1);
         wire.give(with_port(wire.packet(is_peer, sequence, &[], "S"), port));
@@ -64,9 +64,9 @@ fn a_connection_on_which_the_peer_has_said_nothing_is_no_session() {
 fn two_sessions_with_one_address_are_blind_and_the_one_that_stays_is_found_again() {
     let mut wire = Wire::established(&captured(BIRD_OPEN));
     begin(&mut wire, 40_001);
-    list(&mut wire, &[40_000, 40_001], true);
-    assert!(has(&list(&mut wire, &[40_000, 40_001], true), r#"blind("heard""#));
-    let changes = list(&mut wire, &[40_000], true);
+    let changes = [(); 2].map(|()| list(&mut wire, &[40_000, 40_001], true)).concat();
+    assert!(has(&changes, r#"blind("heard""#) && !has(&changes, "-blind"), "{changes:?}");
+    let changes = list(&mut wire, &[40_001], true);
     assert!(has(&changes, r#"?session("192.0.2.2","up")"#), "{changes:?}");
     assert!(changes.last().unwrap().starts_with("blind("));
 }
