@@ -155,6 +155,20 @@ fn an_announcement_is_followed_to_its_origin_over_links_that_both_ends_signed() 
 }
 
 #[test]
+fn a_prefix_behind_a_session_that_never_came_up_is_unreachable() {
+    let mut lab = Lab::under(BGP);
+    lab.find(3, "neighbor(r-2, r-2, r-3)");
+    lab.find(2, "neighbor(r-3, r-3, r-2)");
+    lab.wait(20);
+    assert_eq!(lab.why_not().outcome, Some(Outcome::NeverOriginated));
+    lab.see(2, &format!("route({PREFIX}, {})", values(2, &[])));
+    lab.wait(20);
+    let answer = lab.why_not();
+    assert_causes(&answer, &["r-2 session"]);
+    assert_eq!(answer.outcome, Some(Outcome::Unreachable));
+}
+
+#[test]
 fn a_change_of_the_configuration_is_the_cause_even_if_it_is_seen_after_its_effect() {
     let mut lab = Lab::converged();
     lab.spread(0, &[], false);

@@ -70,6 +70,9 @@ impl<'w> Inquiry<'_, 'w> {
         if !rests_on_removal || obstacles.is_empty() {
             self.suspects.truncate(suspects);
         }
+        if obstacles.is_empty() && self.graph.gaps.is_empty() {
+            obstacles = self.ways_never_opened(&prefixes);
+        }
         self.found.causes.splice(..0, obstacles.iter().filter_map(|&(_, cause)| cause));
         self.found.outcome = Some(match obstacles.first() {
             // Nothing was taken from a tuple that came only after its way was shut.
@@ -84,6 +87,25 @@ impl<'w> Inquiry<'_, 'w> {
         if obstacles.is_empty() && self.graph.gaps.is_empty() {
             self.found.causes.push(root);
         }
+    }
+
+    /// The absences that keep a node from passing on what was `asked` about, which it has.
+    fn ways_never_opened(&mut self, asked: &[Pattern]) -> Vec<Obstacle> {
+        let (mut obstacles, to) = (Vec::new(), self.scope.to);
+        for at in 0..self.graph.vertices.len() {
+            if let Id::Absent(node, lacked) = self.graph.vertices[at].id.clone()
+                && self.graph.vertices[at].next.is_empty()
+            {
+                let has = |this: &mut Self, asked: &Pattern| {
+                    let standing = this.aside(|this| this.standing(node, &asked.keys_only(), to));
+                    standing.iter().any(|it| asked.matches(&it.start.it.tuple))
+                };
+                if asked.iter().any(|it| self.only_lets_pass(&lacked, it) && has(self, it)) {
+                    obstacles.push((Outcome::Unreachable, Some(at)));
+                }
+            }
+        }
+        obstacles
     }
 
     /// Whether a lacking ground has none of the values that were `asked` about, as a session has no prefix.
