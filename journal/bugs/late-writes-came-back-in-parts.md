@@ -22,6 +22,8 @@ Three more mistakes were found by reading:
 - A repeated write took the position of the one that it repeated. If that was before the fork, as in a snapshot, the write was left out.
 - A table of just over 262,144 keys was logged whole with each repeat. Now only the excess is.
 
+An independent test of this fix found that each later start read the branch again, and was at 503 for 10 to 30 s after its first 200. The node now remembers the branches that it has finished, and says nothing unless one gives it another write.
+
 **Tests.** `sim::losses::late_writes` compares with a model, with 1, 7 and all writes in memory, and with restarts. Every other simulated node now holds only 2.
 
 **Cost.** A branch of over 262,144 keys takes temporary disk space, about twice the size of its last writes. A long restoration leaves a gap that runs 4 to 20 s past its end.

@@ -204,6 +204,11 @@ impl Branch {
         self.fork.is_some() || self.is_broken
     }
 
+    /// Who wrote the latest block that has been read.
+    pub fn writer(&self) -> Option<Incarnation> {
+        self.incarnations.first().copied()
+    }
+
     /// Whether its keeper has given any of it.
     pub fn has_begun(&self) -> bool {
         !self.incarnations.is_empty() && !self.is_premature

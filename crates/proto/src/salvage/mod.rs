@@ -26,14 +26,14 @@ mod stranded;
 mod unfinished;
 mod verdict;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use inquest_check::LostSpan;
 use inquest_check::seal::SealedLoss;
 use inquest_log::Head;
-use inquest_roster::{Hash, NodeId, Position, Rosters, Signed, Signer, Time};
+use inquest_roster::{Hash, Incarnation, NodeId, Position, Rosters, Signed, Signer, Time};
 use inquest_store::{Folder, LogStore, SignedBlock};
 
 use crate::copies::{CopyMessage, Fetch, Outbox};
@@ -66,6 +66,8 @@ pub(crate) struct Salvage {
     /// At most one from each keeper, so that a slow one holds up only its own.
     branches: BTreeMap<NodeId, Job<Branch>>,
     giving: Option<Giving>,
+    /// The keepers whose latest branch [was finished](Unfinished::was_finished) before.
+    repeating: BTreeSet<NodeId>,
     unfinished: Unfinished,
     /// A loss that was accepted at this start, if its block has had no room for all that was left. With it, where
     /// the rest ends in the log once it is given.
@@ -99,6 +101,7 @@ impl Salvage {
             aside: tuning.aside,
             branches: BTreeMap::new(),
             giving: None,
+            repeating: BTreeSet::new(),
             unfinished,
             remnants: None,
             obstacle: None,
@@ -176,7 +179,7 @@ impl Salvage {
                 if self.is_news(from, &head, signer) && self.is_genuine(from, &head) =>
             {
                 let branch = Branch::new(head.body, self.was_own(from, &head), &self.own);
-                self.branches.insert(from, Job::Here(branch));
+                self.begin_reading(from, branch, Some(head.incarnation));
             }
             CopyMessage::Stray(head) => {
                 let is_genuine = || branch::is_genuine(rosters, store.owner(), &head);
@@ -220,7 +223,7 @@ impl Salvage {
         if self.is_free(owner)
             && let Some(end) = self.lost_log.has_gained(store, losses)
         {
-            self.branches.insert(owner, Job::Here(Branch::regathered(end, &self.own)));
+            self.begin_reading(owner, Branch::regathered(end, &self.own), None);
         }
         if self.next_deadline().is_none_or(|due| now.steady < due) {
             return Ok(None);
@@ -250,9 +253,11 @@ impl Salvage {
 
     fn keeper_at_work(&self) -> Option<NodeId> {
         let is_read = |job: &Job<Branch>| !matches!(job, Job::Here(it) if !it.has_begun());
-        let mut read = self.branches.iter().filter(|(_, job)| is_read(job)).map(|(&it, _)| it);
-        let giving = self.giving.as_ref().map(|it| it.keeper);
-        self.remnants.map(|(it, _)| it.keeper).or(giving).or_else(|| read.next())
+        let read = self.branches.iter().filter(|(_, job)| is_read(job)).map(|(&it, _)| it);
+        let mut all = self.giving.iter().map(|it| it.keeper).chain(read);
+        self.remnants
+            .map(|(it, _)| it.keeper)
+            .or_else(|| all.find(|it| !self.repeating.contains(it)))
     }
 
     fn is_news(&self, keeper: NodeId, head: &Signed<Head>, signer: &Signer) -> bool {
@@ -286,12 +291,21 @@ impl Salvage {
         keeper == self.own.store.owner() && !was_quarantined(&self.own.rosters, head)
     }
 
+    fn begin_reading(&mut self, keeper: NodeId, branch: Branch, writer: Option<Incarnation>) {
+        let end = branch.end;
+        match self.unfinished.was_finished(&end, writer) && !self.unfinished.has(&end) {
+            true => self.repeating.insert(keeper),
+            false => self.repeating.remove(&keeper),
+        };
+        self.branches.insert(keeper, Job::Here(branch));
+    }
+
     fn fetched(&mut self, keeper: NodeId, fetch: Fetch, blocks: Vec<SignedBlock>) {
         let given = blocks.first().map(|block| *block.head());
         if let Some(end) = given.filter(|&it| Some(it) == self.lost_log.end)
             && self.may_read(keeper, &end)
         {
-            self.branches.insert(keeper, Job::Here(Branch::of_lost_log(end, &self.own)));
+            self.begin_reading(keeper, Branch::of_lost_log(end, &self.own), None);
         }
         let owner = self.own.store.owner();
         let awaited = self.branches.extract_if(keeper..=keeper, |_, job| {
@@ -359,6 +373,9 @@ impl Salvage {
             self.next_poll = now.steady.plus_ms(1);
         }
         let is_given = work.given_until().is_some();
+        if work.restored > 0 {
+            self.repeating.remove(&work.keeper);
+        }
         if work.restored > 0 && !(is_given && work.obstacle.is_none()) {
             let (keeper, from, is_lost_log) = (work.keeper, work.from, work.branch.is_lost_log);
             self.unfinished.add(Begun { end, keeper, from, is_lost_log })?;
@@ -382,7 +399,9 @@ impl Salvage {
         // The keeper shows it again, and by then the log may have been repaired.
         if let Some(why) = obstacle {
             tracing::warn!("cannot yet restore abandoned writes: {why}");
-            self.obstacle = Some((end, keeper, why));
+            if !self.repeating.contains(&keeper) {
+                self.obstacle = Some((end, keeper, why));
+            }
             self.lost_log.forget_reading();
             return Ok(());
         }
@@ -398,6 +417,7 @@ impl Salvage {
             self.lost_log.tried.extend(branch.is_lost_log.then_some(keeper));
             self.broken.entry(keeper).or_default().push(end.root);
         }
+        self.unfinished.note_finished(end, branch.writer())?;
         let is_done = |it: &Head| *it == end || self.own.settled.contains_key(&it.root);
         self.obstacle.take_if(|(it, ..)| is_done(it));
         self.unfinished.remove(|it| is_done(&it.end))

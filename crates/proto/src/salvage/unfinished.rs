@@ -3,12 +3,14 @@
 //! The state then lacks writes that the node knows of, so all that time must be a gap. A head is reported
 //! only once the node's row shows its gaps, so the gap is admitted some seconds ahead. The list outlasts a
 //! restart. If no keeper shows a branch again, only an operator can give the rest up.
+//!
+//! Those that are back are listed too. Each start reads them again, for their conflicts, and lacks nothing meanwhile.
 
 use std::io;
 
 use inquest_check::LostSpan;
 use inquest_log::Head;
-use inquest_roster::{NodeId, Time, decode, encode};
+use inquest_roster::{Incarnation, NodeId, Time, decode, encode};
 use inquest_store::Folder;
 use serde::{Deserialize, Serialize};
 
@@ -16,10 +18,13 @@ const FILE: &str = "late-writes";
 /// The gap runs ahead by half of the time that the work has taken, within these bounds.
 const MIN_AHEAD_MS: u64 = 4_000;
 const MAX_AHEAD_MS: u64 = 20_000;
+const MAX_FINISHED: usize = 256;
 
 pub(super) struct Unfinished {
     folder: Folder,
     branches: Vec<Begun>,
+    /// The end of each, and who wrote that.
+    finished: Vec<(Head, Option<Incarnation>)>,
     /// When the gap was first admitted ahead, and where it ends now.
     ahead: Option<(Time, Time)>,
 }
@@ -36,8 +41,9 @@ pub(super) struct Begun {
 
 impl Unfinished {
     pub fn load(folder: &Folder) -> io::Result<Self> {
-        let branches = folder.load(FILE)?.and_then(|it| decode(&it).ok()).unwrap_or_default();
-        Ok(Self { folder: folder.clone(), branches, ahead: None })
+        let (branches, finished) =
+            folder.load(FILE)?.and_then(|it| decode(&it).ok()).unwrap_or_default();
+        Ok(Self { folder: folder.clone(), branches, finished, ahead: None })
     }
 
     pub fn keeper(&self) -> Option<NodeId> {
@@ -63,6 +69,23 @@ impl Unfinished {
         }
     }
 
+    /// Whether the branch that ends there has been gone through before. An incarnation writes one branch.
+    pub fn was_finished(&self, end: &Head, writer: Option<Incarnation>) -> bool {
+        let covers = |(last, by): &(Head, _)| {
+            last == end || writer.is_some() && *by == writer && end.blocks <= last.blocks
+        };
+        self.finished.iter().any(covers)
+    }
+
+    pub fn note_finished(&mut self, end: Head, writer: Option<Incarnation>) -> io::Result<()> {
+        if self.was_finished(&end, writer) {
+            return Ok(());
+        }
+        self.finished.drain(..self.finished.len().saturating_sub(MAX_FINISHED - 1));
+        self.finished.push((end, writer));
+        self.save()
+    }
+
     /// The span to admit before a head of `now` is reported, leaving out the branch that `is_given` whole.
     pub fn gap(&mut self, now: Time, is_given: Option<Head>) -> Option<LostSpan> {
         let open = self.branches.iter().filter(|it| Some(it.end) != is_given);
@@ -84,9 +107,6 @@ impl Unfinished {
     }
 
     fn save(&self) -> io::Result<()> {
-        match self.branches.is_empty() {
-            true => self.folder.remove(FILE),
-            false => self.folder.save(FILE, &encode(&self.branches)),
-        }
+        self.folder.save(FILE, &encode(&(&self.branches, &self.finished)))
     }
 }

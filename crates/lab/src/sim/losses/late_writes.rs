@@ -169,6 +169,11 @@ fn compare_with_the_model(loss: Loss) {
             assert_eq!(trial.sealed_state(), expected);
             assert_eq!((&trial.status().late_writes, trial.status().conflicts.count), (&None, 0));
             assert!(!trial.is_in_gap());
+            trial.restart_owner(Stop::Kill);
+            for _ in 0..200 {
+                trial.run(100);
+                assert_eq!(trial.status().late_writes, None, "nothing is missing any more");
+            }
             trial.assert_nobody_lied();
         }
     }
