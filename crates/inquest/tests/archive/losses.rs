@@ -99,7 +99,7 @@ fn a_late_disk_gives_its_writes_back_although_the_fork_is_archived() {
     // The first file is nearly full.
     let fleet = Fleet::with_stretches(1, 80_000);
     let cluster = &fleet.cluster;
-    let [archive, backup] = ["archive", "backup"].map(|it| cluster.dir().join(it));
+    let backup = cluster.dir().join("backup");
     assert_eq!(fleet.files(1), [] as [PathBuf; 0]);
     copy_folder(&cluster.dir().join("nodes"), &backup);
     cluster.run(&["lab", "start", "--all"]).ok();
@@ -123,6 +123,39 @@ fn a_late_disk_gives_its_writes_back_although_the_fork_is_archived() {
     cluster.run(&["roster", "retire", late]).ok();
     eventually(|| cluster.run(&["drop", "r-0", overwritten]).tried());
 
+    archive_the_first_file(cluster);
+    cluster.run(&["lab", "start", late]);
+    cluster.await_tuples("r-0", "originate(_)", &["originate(10.2.0.0/16)", lost]);
+}
+
+#[test]
+fn a_lost_log_gives_its_writes_back_although_its_accepted_loss_is_archived() {
+    let fleet = Fleet::with_stretches(1, 80_000);
+    let cluster = &fleet.cluster;
+    cluster.run(&["lab", "start", "--all"]).ok();
+    let late = &cluster.witnesses("r-0")[0];
+    cluster.kill("r-0");
+    fleet.await_status("OVERDUE");
+    cluster.run(&["lab", "down"]).ok();
+
+    let others = Vec::from_iter(NODES.into_iter().filter(|it| it != late));
+    let copies = others.iter().map(|it| cluster.data_path(it).join("logs/0"));
+    copies.filter(|it| it.exists()).for_each(|it| std::fs::remove_dir_all(it).unwrap());
+    cluster.run(&[&["lab", "start"], &others[..]].concat());
+    cluster.run(&["roster", "retire", late]).ok();
+    eventually(|| cluster.run(&["accept-loss", "r-0", "--why", "a fire"]).tried());
+    cluster.await_tuples("r-0", "originate(_)", &[]);
+    assert_eq!(fleet.files(1), [] as [PathBuf; 0]);
+
+    archive_the_first_file(cluster);
+    cluster.kill("r-0");
+    cluster.run(&["lab", "start", "r-0", late]);
+    cluster.await_tuples("r-0", "originate(_)", &["originate(10.2.0.0/16)"]);
+}
+
+/// That of r-0, which is nearly full.
+fn archive_the_first_file(cluster: &Cluster) {
+    let archive = cluster.dir().join("archive");
     std::fs::create_dir(&archive).unwrap();
     cluster
         .run(&["roster", "archive", &format!("file://{}", archive.display()), "--hot", "2s"])
@@ -136,8 +169,6 @@ fn a_late_disk_gives_its_writes_back_although_the_fork_is_archived() {
         }
         (!own.exists()).then_some(()).ok_or("the first file stays".into())
     });
-    cluster.run(&["lab", "start", late]);
-    cluster.await_tuples("r-0", "originate(_)", &["originate(10.2.0.0/16)", lost]);
 }
 
 #[test]

@@ -12,12 +12,14 @@ use std::iter::successors;
 use std::ops::Range;
 
 use inquest_check::seal::{LossKind, SealedLoss};
-use inquest_log::{Head, Log, Read, Unread};
+use inquest_log::{Head, Log, PageRef, Read, Unread};
 use inquest_roster::{NodeId, Rosters, Signed, Time, decode};
 use inquest_store::LogStore;
 
-use crate::NEVER;
+use super::branch::Own;
+use super::job::Job;
 use crate::copies::{CopyMessage, Fetch, Outbox};
+use crate::{Aside, NEVER};
 
 const ASK_EVERY_MS: u64 = 5_000;
 /// The witnesses, and the spares that are next in line.
@@ -39,8 +41,13 @@ pub(super) struct LostLog {
     read_with: Option<(Vec<Range<u64>>, usize)>,
     /// The length of the log at the first call.
     first_seen: Option<u64>,
+    /// It runs aside, since the loss may be in the archive by now.
+    search: Option<Job<Read<Option<Found>>>>,
     next_ask: Time,
 }
+
+/// The head that the last loss follows, and whether that was total.
+type Found = (Head, bool);
 
 impl LostLog {
     /// `head` is that of the present log.
@@ -48,7 +55,7 @@ impl LostLog {
         &mut self,
         now: Time,
         head: &Head,
-        (store, rosters): (&LogStore, &Rosters),
+        (Own { store, rosters, .. }, aside): (&Own, Aside),
         losses: &[SealedLoss],
         out: &mut Outbox,
     ) {
@@ -56,17 +63,18 @@ impl LostLog {
         if now < self.next_ask || head.blocks <= *self.first_seen.get_or_insert(head.blocks) + 1 {
             return;
         }
-        self.next_ask = now.plus_ms(ASK_EVERY_MS);
-        let pages = store.in_passing();
-        let log = Log::new(head, &pages);
-        let first = match first_after_loss(&log, losses) {
-            Ok(Some(number)) => number,
+        let search = self.search.get_or_insert_with(|| {
+            let (store, head, losses, known) = (store.waiting(), *head, losses.to_vec(), self.end);
+            Job::start(aside, move || find(&store, &head, &losses, known))
+        });
+        let Some(&mut found) = search.here() else { return };
+        (self.search, self.next_ask) = (None, now.plus_ms(ASK_EVERY_MS));
+        let (head, is_total) = match found {
+            Ok(Some(found)) => found,
             Ok(None) => return self.stop(),
             Err(_) => return,
         };
-        self.end = store.label(first).map(|label| label.previous);
-        self.is_total = log.loss_before(head.closed) == Ok(self.end.map(|end| end.closed));
-        let Some(head) = self.end else { return };
+        (self.end, self.is_total) = (Some(head), is_total);
         let fetch = Fetch {
             owner: store.owner(),
             head,
@@ -82,7 +90,8 @@ impl LostLog {
     /// Its last head, if the node's own store has more of it than at the last call. Not while the store lacks
     /// blocks beside the accepted `losses`, since those may have overwritten what is found.
     pub fn has_gained(&mut self, store: &LogStore, losses: &[SealedLoss]) -> Option<Head> {
-        let end = self.end.filter(|_| !self.is_total && store.is_complete())?;
+        let is_on_disk = |end: &Head| end.blocks >= store.archived_until();
+        let end = self.end.filter(|it| !self.is_total && store.is_complete() && is_on_disk(it))?;
         let mut holes = store.given_up();
         holes.retain(|hole| hole.start < end.blocks);
         let is_accepted = |hole: &Range<u64>| {
@@ -130,6 +139,22 @@ impl LostLog {
     pub fn stop(&mut self) {
         (self.end, self.unlisted, self.next_ask) = (None, None, NEVER);
     }
+}
+
+/// It may wait for the archive. The `known` end spares it the reading of a block.
+fn find(
+    store: &LogStore,
+    head: &Head,
+    losses: &[SealedLoss],
+    known: Option<Head>,
+) -> Read<Option<Found>> {
+    let pages = store.in_passing();
+    let log = Log::new(head, &pages);
+    let Some(first) = first_after_loss(&log, losses)? else { return Ok(None) };
+    let end =
+        known.filter(|it| it.blocks == first).or_else(|| Some(store.any_label(first)?.previous));
+    let end = end.ok_or(Unread::Missing(PageRef::NONE))?;
+    Ok(Some((end, log.loss_before(head.closed) == Ok(Some(end.closed)))))
 }
 
 /// The block with which the node last went on without a state that it could not rebuild.

@@ -217,8 +217,8 @@ impl Salvage {
         if self.remnants.is_some() {
             return self.give_remnants(now, recorder, confirmed);
         }
-        let Own { rosters, store, .. } = &self.own;
-        self.lost_log.ask(now.steady, &recorder.head(), (store, rosters), losses, out);
+        self.lost_log.ask(now.steady, &recorder.head(), (&self.own, self.aside), losses, out);
+        let store = &self.own.store;
         let owner = store.owner();
         if self.is_free(owner)
             && let Some(end) = self.lost_log.has_gained(store, losses)

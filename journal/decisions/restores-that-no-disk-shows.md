@@ -1,0 +1,21 @@
+# Restores that no disk shows
+
+For each of these, two histories leave the same bytes on every running disk and need opposite actions. This is an argument, and no code was tried.
+
+| case | one history | the other |
+|---|---|---|
+| A restore without a mark, while every newer disk is down | A quorum of disks is imaged at time T. The fleet runs on and confirms a write. The images are put back, and the other nodes stay off. | The power fails at T, and the same quorum comes back. It must seal, or any cold start would need every node. |
+| All notaries start empty, with the first roster | They have lost their disks, and each survivor is off. | It is the cluster's first day, and the other nodes are not installed yet. |
+| A late copy of a lost log lacks its end | The end dropped a key that the copy has. | It did not touch that key. |
+| Two branches, and no page links either to the sealed head | The first was sealed. | The second was. Dates can repeat, so `accept-loss` only guesses by them. |
+
+A notary of 0.5.0 that votes from any disk is the first case, since it reads no mark. Only its own code could change that.
+
+## What could narrow them
+
+Each needs a fact from outside those bytes.
+
+- **The file system knows of most restores.** `cp`, `tar` and `rsync` give a file a new inode and birth time, which a node could compare with those that it has saved. Images and snapshots keep both. But each move of a whole fleet to other volumes would then need `recover`.
+- **Founding could take the operator's word,** such as a token that the first start uses up. Then a fleet would no longer start from its roster and keys alone.
+- **An era could list the nodes that answered from sound disks.** A second `recover` could then spare their downtime, which it now [puts in doubt](../runs/data-safety-on-format-5.md#5000-fresh-sequences). That needs a roster format.
+- **Unlinked branches of different eras could be ordered by era,** as [late writes](../bugs/late-writes-came-back-in-parts.md) are. `Remnants` orders and prunes its blocks by date throughout.
