@@ -18,8 +18,8 @@ A copy must leave as much free above the reserve as it takes, up to a limit for 
 
 A spare asks the log's keepers for its size. A log that would fit even at 4 KiB a record needs no asking. Keepers on 0.6.0 do not answer, so each reply must fit as well.
 
-A spare that cannot fit the log says so. The owner then asks 32 nodes of its line for room, enlists the first that has some, and releases the spare once that copy is whole.
-For a gone owner, the spare is silent, and the keepers go on to the next.
+A witness or spare that cannot fit the log says so. The owner then asks 32 nodes of its line for room, enlists the first that has some, and releases the spare once that copy is whole.
+For a gone owner, the spare is silent, and the keepers go on to the next, within the first 32 that run.
 
 Under pressure, a spare deletes whole files below the last sealed snapshot, once the owner and two witnesses before it in line vouch for them. A released spare asks every 5 s whether it may go.
 
@@ -35,4 +35,6 @@ Under pressure, a spare deletes whole files below the last sealed snapshot, once
 ## Left
 
 - A spare deletes nothing within one file, which is about half an hour of log, nor of a log whose owner is gone.
+- An owner on 0.6.0 does not hear that a spare lacks room, so its log stays short until it is upgraded.
+- A spare does not know the size of the recent blocks beforehand. One that declines halfway keeps its part until the witnesses before it are back.
 - Nothing stops the repair of a node's own log.

@@ -113,10 +113,10 @@ impl Board {
                 Some(logs) => {
                     let names: Vec<_> =
                         logs.iter().map(|&log| cluster.roster().name(log)).collect();
-                    Some(format!(
-                        "it records, but is still copying the logs of {}",
-                        names.join(", ")
-                    ))
+                    let is_cramped = self.keeping.lock().is_cramped;
+                    let advice = if is_cramped { "; make room on its disk" } else { "" };
+                    let names = names.join(", ");
+                    Some(format!("it records, but is still copying the logs of {names}{advice}"))
                 }
             }
         })

@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use inquest_check::{Certified, Row};
 use inquest_net::{Request, Response};
-use inquest_roster::{COPIES, NodeId, Time};
+use inquest_roster::{COPIES, HEIRS, NodeId, Time};
 use itertools::Itertools;
 use tokio::time::timeout;
 
@@ -18,7 +18,7 @@ use crate::Asker;
 use crate::own_reports::OwnReport;
 
 const PATIENCE: Duration = Duration::from_secs(2);
-/// How many running nodes are asked for each log.
+/// How many running nodes are asked for each log at first. The log passes those that have no room.
 const ASKED: usize = 2 * COPIES;
 
 type Reports = BTreeMap<NodeId, OwnReport>;
@@ -56,9 +56,12 @@ impl Asker {
         if !roster.is_active(owner) && age_ms > roster.timing.retention_ms {
             return None;
         }
-        let line = duties.witness_line(owner);
-        let keepers = row.holders.iter().copied().take(COPIES).chain(line).unique();
-        let mut running = keepers.filter(|node| *node != owner && reports.contains_key(node));
+        let running = || {
+            let line = duties.witness_line(owner);
+            let keepers = row.holders.iter().copied().take(COPIES).chain(line).unique();
+            keepers.filter(|node| *node != owner && reports.contains_key(node))
+        };
+        let (mut further, mut running) = (Vec::from_iter(running().take(HEIRS)), running());
         let mut asked: Vec<_> = running.by_ref().take(ASKED).collect();
         if let Some(&first) = asked.first() {
             let is_apart = |node: &NodeId| !duties.fail_together(first, *node);
@@ -66,12 +69,15 @@ impl Asker {
             asked.extend(running.filter(is_apart).take(more));
         }
         let ask = async |keeper| self.has_whole(keeper, row, admitted).await.then_some(keeper);
-        let (mut calls, mut whole) =
-            (FuturesUnordered::from_iter(asked.into_iter().map(ask)), Vec::new());
-        while let Some(keeper) = calls.next().await {
-            whole.extend(keeper);
-            if duties.missing_copies(owner, &whole) == 0 {
-                return None;
+        further.retain(|node| !asked.contains(node));
+        let mut whole = Vec::new();
+        for wave in [asked, further] {
+            let mut calls = FuturesUnordered::from_iter(wave.into_iter().map(&ask));
+            while let Some(keeper) = calls.next().await {
+                whole.extend(keeper);
+                if duties.missing_copies(owner, &whole) == 0 {
+                    return None;
+                }
             }
         }
         Some(owner)

@@ -15,6 +15,8 @@ use crate::{Format, NodeId, Racks, Roster};
 
 /// How many witnesses keep a copy of each log.
 pub const COPIES: usize = 3;
+/// The log of an owner that is gone stays among the first so many of its line that run. Askers look as far.
+pub const HEIRS: usize = 32;
 
 #[derive(Clone, Debug)]
 pub struct Duties {

@@ -408,7 +408,7 @@ impl Replicator {
     fn offer(&mut self, now: Time, block: Option<SignedBlock>) -> CopyMessage {
         let (head, base, keepers) = (self.head, self.needed_from(), self.store.keepers());
         let insists = self.copied.is_none() && now.ms_since(self.began) >= INSIST_MS;
-        let backfill = self.shortage.is_lasting(now);
+        let backfill = self.wants_backfill(now);
         CopyMessage::Offer(Box::new(Offer { head, block, base, keepers, insists, backfill }))
     }
 

@@ -101,6 +101,8 @@ pub struct Keeping {
     pub roster_version: u32,
     /// How many whole copies it knows to be lacking, of the logs that it keeps for owners that are gone.
     pub missing_adopted_copies: usize,
+    /// Whether some copy cannot become whole for want of room.
+    pub is_cramped: bool,
 }
 
 /// What a replica's work needs from the witness.
@@ -562,6 +564,7 @@ impl Witness {
             context.out.extend(lacking.map(WitnessOutput::Refilling));
             let missing = replicas.values().map(|it| it.missing_adopted_copies(context));
             keeping.missing_adopted_copies = missing.sum();
+            keeping.is_cramped = replicas.values_mut().any(|it| it.has_waited_for_room(context));
         });
         if std::mem::replace(&mut self.keeping, keeping) != keeping {
             out.push(WitnessOutput::Keeping(keeping));

@@ -1,6 +1,7 @@
 //! Repair never takes the room that recording needs.
 
 use inquest_proto::copies::CopyMessage;
+use inquest_roster::{HEIRS, NodeId};
 use inquest_store::{Disk, SEGMENT_BLOCKS, Space};
 
 use crate::Fleet;
@@ -75,7 +76,23 @@ fn the_log_of_a_gone_owner_passes_over_a_node_where_it_does_not_fit() {
 }
 
 #[test]
-fn so_does_that_of_a_running_owner_and_no_write_waits_for_that() {
+fn but_it_goes_no_further_than_askers_look() {
+    let mut fleet = Fleet::new(40, 0);
+    (fleet.replays_copies, fleet.draws) = (false, false);
+    fleet.nodes.iter_mut().for_each(|node| node.block_ms = 2_000);
+    fleet.run(5_000);
+    fleet.meddler = Box::new(|from, to, message| {
+        let is_refused = from.0 >= 4 && matches!(message, CopyMessage::Adopted(NodeId(0), _));
+        (!is_refused).then_some((from, to, message))
+    });
+    [0, 2, 3].into_iter().for_each(|node| fleet.kill(node));
+    fleet.run(200_000);
+    let last = (0..40).rfind(|&node| fleet.store(node, 0).is_some()).unwrap();
+    assert!((20..=HEIRS + 2).contains(&last.into()), "{last}");
+}
+
+#[test]
+fn the_log_of_a_running_owner_passes_over_such_nodes_and_no_write_waits_for_that() {
     let mut fleet = with_long_logs(9, 1, 2_000);
     for node in [4, 5] {
         let disk = &fleet.nodes[node].disk;
@@ -93,7 +110,7 @@ fn so_does_that_of_a_running_owner_and_no_write_waits_for_that() {
 }
 
 #[test]
-fn a_disk_that_is_too_small_for_its_old_blocks_goes_on_witnessing() {
+fn a_witness_without_room_for_the_old_blocks_is_relieved_until_it_has_some() {
     let mut fleet = with_long_logs(6, 1, 2_000);
     let disk = inquest_store::MemoryDisk::new(0);
     disk.set_capacity(20 * held_bytes(&fleet, 0, 0));
@@ -101,8 +118,18 @@ fn a_disk_that_is_too_small_for_its_old_blocks_goes_on_witnessing() {
     fleet.restart_on(1, disk);
     fleet.run(15_000);
     assert!(space(&fleet, 1).has_room());
-    assert!(fleet.holders(0).contains(&1) && fleet.is_current(0));
     assert_ne!(fleet.nodes[1].refilling, Some(Vec::new()));
+    fleet.run_until(10_000, |fleet| fleet.whole_copies(0).len() == 4);
+    assert!(space(&fleet, 1).has_room());
+    for _ in 0..70 {
+        fleet.run(1_000);
+        assert!(fleet.is_current(0) && fleet.whole_copies(0).len() == 4);
+    }
+    assert_eq!(crate::overload::spares(&fleet), 1);
+
+    leave_free(&fleet, 1, 50);
+    fleet.run_until(80_000, |fleet| fleet.nodes[1].refilling == Some(Vec::new()));
+    fleet.run_until(5_000, |fleet| fleet.holders(0) == [1, 2, 3]);
 }
 
 #[test]
@@ -121,6 +148,5 @@ fn a_spare_that_gets_short_of_room_deletes_the_old_blocks_that_three_others_have
     fleet.meddler = Box::new(|from, to, message| Some((from, to, message)));
     fleet.run(20_000);
     assert_eq!(fleet.store(4, 0).unwrap().first(), Some(SEGMENT_BLOCKS));
-    assert_eq!(fleet.holders(0), [1, 2, 4]);
-    assert_eq!(fleet.replicator(0, |own| own.whole_copies().len()), 2);
+    assert_eq!(fleet.replicator(0, |own| own.whole_copies()), [1, 2, 5].map(NodeId));
 }

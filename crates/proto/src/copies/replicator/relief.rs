@@ -1,6 +1,6 @@
-//! Finds a node for the old blocks of a log when the spare that stands in has no room for them.
+//! Finds a node for the old blocks of a log when a witness or a spare has no room for them.
 //!
-//! That spare goes on with the recent blocks, so nothing waits for the other.
+//! That one goes on with the recent blocks, so nothing waits for the other.
 
 use inquest_roster::Time;
 
@@ -11,7 +11,7 @@ use crate::copies::{CopyMessage, Outbox};
 const REACH: usize = 32;
 
 impl Replicator {
-    /// The spare at `rank` has no room for a copy of so many bytes. It says so every few seconds.
+    /// The node at `rank` has no room for a copy of so many bytes. It says so every few seconds.
     pub(super) fn cramped(&mut self, now: Time, rank: usize, bytes: u64, out: &mut Outbox) {
         if self.candidates[rank].cramped(now) && self.lacks_room(now) {
             self.consider_up_to(REACH);
@@ -43,7 +43,7 @@ impl Replicator {
 
     /// Whether three witnesses keep up, too few of them have room, and that has lasted.
     fn lacks_room(&self, now: Time) -> bool {
-        self.shortage.is_lasting(now)
+        self.wants_backfill(now)
             && self.tally(Candidate::keeps_up) >= self.wanted()
             && self.tally(is_of_use) < self.wanted()
     }

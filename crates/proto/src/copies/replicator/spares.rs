@@ -42,6 +42,11 @@ impl Replicator {
         !self.choose(able).contains(&this.node) || self.is_relieved(this)
     }
 
+    /// Whether a spare is to copy the whole log.
+    pub(super) fn wants_backfill(&self, now: Time) -> bool {
+        self.shortage.is_lasting(now) || self.candidates.iter().any(Candidate::needs_relief)
+    }
+
     pub(super) fn note_shortage(&mut self, now: Time) {
         let whole = || self.candidates.iter().filter(|candidate| candidate.is_settled());
         // Copies that all fail with the owner's are as good as none.

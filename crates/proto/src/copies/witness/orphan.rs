@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use inquest_check::{Certified, Row};
 use inquest_log::Head;
-use inquest_roster::{COPIES, NodeId, Rosters, Time};
+use inquest_roster::{COPIES, HEIRS, NodeId, Rosters, Time};
 use inquest_store::{LogStore, SignedBlock};
 
 use super::Context;
@@ -53,7 +53,12 @@ pub(super) fn keepers(
     is_able: impl Fn(NodeId) -> bool,
 ) -> Vec<NodeId> {
     // To try each node of a rack that is down would leave two keepers for a long time.
-    let able = candidates(row, rosters).filter(|&node| is_able(node)).enumerate();
+    let mut passed = 0;
+    let in_reach = candidates(row, rosters).take_while(|&node| {
+        passed += usize::from(runs(seal, node) && !is_able(node));
+        passed + 2 * COPIES <= HEIRS
+    });
+    let able = in_reach.filter(|&node| is_able(node)).enumerate();
     let able = able.filter(|&(rank, node)| rank < COPIES || runs(seal, node));
     rosters.duties().choose_keepers(row.head.signer, able.map(|(_, node)| node))
 }

@@ -15,7 +15,7 @@ use crate::copies::{CopyMessage, Span};
 /// How long a spare waits to be told the size of a log, and how often it asks again.
 const SIZE_WAIT_MS: u64 = 2_000;
 const SIZE_LASTS_MS: u64 = 60_000;
-/// How often a spare tells the owner that the log does not fit.
+/// How often a keeper tells the owner that the log does not fit.
 const TELL_OWNER_MS: u64 = 4_000;
 /// The copy is measured again after this long for each of its files.
 const MEASURE_MS_PER_FILE: u64 = 200;
@@ -99,6 +99,11 @@ impl Replica {
         fits
     }
 
+    /// Whether it has tried to become whole, and [cannot](Self::is_cramped).
+    pub fn has_waited_for_room(&mut self, context: &Context) -> bool {
+        self.room.asked.is_some() && self.is_cramped(context)
+    }
+
     /// Whether the copy cannot become whole for want of room.
     pub fn is_cramped(&mut self, context: &Context) -> bool {
         let Some(purpose) = self.history_purpose(context).filter(|_| !self.is_whole()) else {
@@ -120,7 +125,6 @@ impl Replica {
             context.backfill.claim(owner, 0, context.now);
         }
         if self.is_witnessing()
-            && self.is_spare(context)
             && context.now.ms_since(self.room.told_owner) >= TELL_OWNER_MS
             && let Some((whole, _)) = self.room.whole.filter(|_| self.is_cramped(context))
         {
