@@ -7,7 +7,7 @@ offer, blamed a correct link, said "5 of 5 verified" and exited 0. `get` named t
 
 **Cause.** The kernel compared the beliefs that decide an absence with their senders' logs, which is one hop. `r-2` had passed the false
 cost on correctly. Only the search ever went further, and in a large fleet it stops at the first cure. The same held for a cost that a liar
-had failed to update, and for the losing side of a selection, which a large fleet's answer does not show.
+had failed to update.
 
 **Fix.** The lookup of an absence lists the beliefs and derived tuples that decide it (`lookups/src/queries/absence/relied.rs`): what forbids
 a rule, the values that fail a condition or say what else the rule needs, and both sides of a lost selection. `check_absent` queues them,
@@ -21,7 +21,7 @@ rule cannot keep its head away, so those are left out.
 **What is still left out.** A path that a condition refuses, if the notes show that no node has a source any more. No honest value in its
 place would give the tuple, and a hunt leaves such paths at most nodes, up to 128 hops long.
 
-**Tests.** `crates/check/tests/lies/relied.rs`, in fleets of 8 and 20.
+**Tests.** `crates/check/tests/lies/relied.rs`, in fleets of 8 and 20. Five of its six fail without the fix. In the story about the loser, the search came to the liar anyway.
 
 **Cost.** A `why-not` about a value, or about a lost selection, reads the peers of the nodes on one more path, and a dead one among those is a
 gap. Of 2,225 answers that 0.6.0 gave in the tests' stories, 38 now read more or are drawn otherwise. All still pass `check`.

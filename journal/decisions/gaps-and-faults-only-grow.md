@@ -29,4 +29,10 @@ It now demands the gap until the cut-off, and a clean answer with the same cause
 **Not changed.** In a large fleet, a `why-not` that has its cure does not search on behind a false step. It does not read those logs, so it cannot name a liar among
 them, as 0.5.0 could. That search can lead through most logs of a fleet. A build that is repeated for a cut-off node's end also starts without the faults of the first.
 
-**Test.** `a_page_that_is_left_out_changes_no_complete_answer` now compares whole answers, and has `effects` too.
+**Tests.** That changed test fails without the kernel's memory of gaps. `a_page_that_is_left_out_changes_no_complete_answer` now compares whole answers and has `effects`
+too, but it passes either way: no test of its stories reads a page of its own. No staged story has a liar that only a test proves. A build that logged such events met
+two in the simulator, from seed 72000000000 on, so that did happen. The type of the list now rules it out. The 220 seeds from 72000010000 on broke no promise.
+
+**For whoever goes on.** That asking again keeps each verified vertex is still the search's claim, and not the kernel's. A value that makes a count of derived tuples too
+low is not traced. And the graph of an older `why-not` that leads to an excluded node can meet a gap that its search did not: 8 of 2,225 answers of 0.6.0 would be
+`REVISED` for that, if today's search ever drew them otherwise.
