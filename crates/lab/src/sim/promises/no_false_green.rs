@@ -41,7 +41,8 @@ pub(super) fn check(answers: &Answers, judged: &Judged) -> Vec<Finding> {
 
 pub(super) fn is_authentic(Answers { truth, damaged, .. }: &Answers, vertex: &Vertex) -> bool {
     let Some((node, position)) = record_of(truth, &vertex.id) else { return true };
-    let Some(record) = truth.record(node, position) else {
+    let copied = || truth.logs.get(node.index())?.copied.get(&position);
+    let Some(record) = truth.record(node, position).or_else(copied) else {
         // A bit may have flipped in another page of the block, in the only copy that a liar allowed.
         let is_sealed = position < truth.logs[node.index()].end;
         return is_sealed && truth.liars.contains(&node) && !damaged.is_empty();

@@ -1,6 +1,6 @@
 //! A sealed log, read whole.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use inquest_check::Certified;
@@ -19,6 +19,8 @@ pub struct SealedLog {
     pub end: Position,
     /// The records that the node's index passes over. Looked for at liars only.
     pub unindexed: BTreeSet<Position>,
+    /// What snapshots have of the records in blocks that could not be read.
+    pub copied: BTreeMap<Position, Record>,
 }
 
 impl SealedLog {
@@ -34,6 +36,12 @@ impl SealedLog {
             let hidden = records.iter().filter(|record| is_liar && !is_indexed(&log, record));
             self.unindexed.extend(hidden.map(|record| record.position));
             self.records.extend(records);
+            if (self.blocks.len() as u64) < number
+                && let Ok(snapshot) = log.snapshot_before(block.positions.end)
+            {
+                let copies = snapshot.records.map_while(Result::ok);
+                self.copied.extend(copies.map(|record| (record.position, record)));
+            }
             self.blocks.push(block);
         }
     }
