@@ -88,7 +88,7 @@ fn has_other_cures(saved: &Answer, drawn: &Answer, searched: &Answer) -> bool {
     let mut alone = cures.filter_map(|it| it.iter().exactly_one().ok()?.cause.as_ref());
     let is_change = |id: &str| found.get(id).is_some_and(|it| it.kind != Kind::Absent);
     // The outcome is that of the first cause. An input that is in the way may have replaced the one that is needed.
-    let has_its_outcome = saved.outcome == drawn.outcome
+    let has_its_outcome = saved.outcome == outcome_of_first_cause(drawn)
         || (saved.outcome, drawn.outcome) == (Some(Outcome::Withdrawn), Some(Outcome::Filtered))
             && saved.root_causes.first().is_some_and(|it| is_change(it));
     let lacks_first_of = |one: &Answer, other: &Answer| {
@@ -103,6 +103,12 @@ fn has_other_cures(saved: &Answer, drawn: &Answer, searched: &Answer) -> bool {
             .all(|it| passed.contains(it) || searched.root_causes.contains(it))
         && alone.all(|it| saved.root_causes.contains(it) || !is_change(it))
         && (saved.outcome == searched.outcome || leads_otherwise && has_its_outcome)
+}
+
+/// None if it is a claim about every node, which the test of one cause cannot show.
+fn outcome_of_first_cause(drawn: &Answer) -> Option<Outcome> {
+    use Outcome::{NeverOriginated, NotOriginated, Unreachable};
+    drawn.outcome.filter(|it| !matches!(it, NeverOriginated | NotOriginated | Unreachable))
 }
 
 fn is_about_an_absence(answer: &Answer) -> bool {

@@ -232,6 +232,26 @@ fn a_file_without_its_marks_is_refused_or_shown_with_them() {
 }
 
 #[test]
+fn an_older_label_passes_no_absence_as_the_cause_of_a_route_that_is_filtered_twice() {
+    let mut stage = Stage::new(&[(0, 1, 1), (1, 2, 1), (2, 3, 1), (3, 4, 1)]);
+    stage.put(0, &format!("deny(r-1, {PREFIX})"));
+    stage.put(3, &format!("deny(r-4, {PREFIX})"));
+    stage.put(0, ORIGIN);
+    stage.wait(7);
+    let subject = Subject::WhyNot { node: id(4), pattern: stage.pattern(ROUTE) };
+    let (walk, Verdict { answer, .. }) = stage.walk(stage.question(subject));
+    for (outcome, node, table) in
+        [(Outcome::NeverOriginated, "r-1", "originate"), (Outcome::Filtered, "r-2", "advert(r-1")]
+    {
+        let cause =
+            answer.vertices.iter().find(|it| it.node == node && it.tuple.starts_with(table));
+        let (outcome, root_causes) = (Some(outcome), vec![cause.unwrap().id.clone()]);
+        let forged = Answer { outcome, root_causes, ..answer.clone() };
+        assert!(matches!(as_older(&stage, &forged, &walk.proof()), Match::Revised(_)), "{table}");
+    }
+}
+
+#[test]
 fn an_older_label_hides_no_gap_of_the_walk() {
     let stage = converged(&[(0, 1, 1), (1, 2, 1)]);
     let subject = Subject::Burst { node: id(2), pattern: stage.pattern(ROUTE) };

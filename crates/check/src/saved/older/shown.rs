@@ -10,7 +10,7 @@ use inquest_sealed::answer::{
 };
 use itertools::Itertools;
 
-use super::{LACKS_PAGES, by_id, is_same_charge, lacks_pages};
+use super::{LACKS_PAGES, by_id, is_same_charge, lacks_pages, outcome_of_first_cause};
 
 const NOT_VERIFIED: &str = "its release did not verify it";
 const NOT_READ: &str = "its release listed a gap here";
@@ -167,7 +167,8 @@ fn add_tests(answer: &mut Answer, claimed: Option<Outcome>, drawn: &Answer, sear
     (answer.cure, answer.other_cures) = (cures.next().unwrap_or_default(), cures.collect());
 
     let is_tested = answer.root_causes.first().is_some_and(|it| passed.contains(it));
-    if [searched.outcome, drawn.outcome.filter(|_| is_tested)].contains(&claimed) {
+    let tested = outcome_of_first_cause(drawn).filter(|_| is_tested);
+    if [searched.outcome, tested].contains(&claimed) {
         answer.outcome = claimed;
     } else if let Some(outcome) = claimed.filter(|&it| it != Outcome::Unknown) {
         let word = serde_json::to_string(&outcome).unwrap_or_default();

@@ -32,7 +32,10 @@ impl Graph<'_> {
         let gaps = self.gaps.len();
         let found = Tester::new(self, root, causes).and_then(|it| it.test_all(gaps));
         let found = found.filter(|_| self.wanted.is_empty())?;
-        for cause in found.causes.iter().filter(|it| it.has_passed) {
+        // Any cure lifts an absent message or derived tuple. Only a search can tell that a condition refuses it.
+        for cause in
+            found.causes.iter().filter(|it| it.has_passed && it.reason != Reason::Condition)
+        {
             // A choice that waits for other edits only has to go with them.
             let is_alone = |it: &Cure| it.shows.contains(&cause.at) && it.edits.len() == 1;
             self.vertices[cause.at].tested =
