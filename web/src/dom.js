@@ -128,3 +128,9 @@ function text(content, parent) {
   }
   return line;
 }
+
+/** Names the tab after the page's heading. */
+export function showTitle() {
+  const title = document.querySelector("main h1")?.textContent;
+  document.title = title ? `${title} · Inquest` : "Inquest";
+}

@@ -4,11 +4,13 @@
 
 import { given, inClusterTime, linkTo } from "./address.js";
 import { download, Problem, status, tables } from "./api.js";
-import { badge, el, facts, paged, section, someOf } from "./dom.js";
+import { badge, el, facts, paged, section, showTitle, someOf } from "./dom.js";
 import { action, faultCard, nextStep } from "./rows.js";
 import { clock, count, dated, duration, named } from "./words.js";
 
 const REFRESH_MS = 2000;
+/** A status that is older than this is not shown as the present. */
+const FRESH_MS = 2 * REFRESH_MS;
 const LISTED = 20;
 /** In a fleet up to this size, each node's tile has its name on it. */
 const NAMED_TILES = 150;
@@ -20,28 +22,38 @@ const NAMED_TILES = 150;
 export async function fleetPage(signal, reopen) {
   let [fleet, program] = await Promise.all([status(signal), tables(signal)]);
   const [head, faults, nodes] = [new Part(), new Part(), new Part()];
-  /** @param {Fleet} [earlier] @param {Error} [failure] */
-  const draw = (earlier, failure) => {
-    const states = statesOf(fleet);
-    head.show(Date.now(), () => summary(fleet, states, earlier, failure));
+  /** @type {Fleet | undefined} */
+  let earlier;
+  /** @type {Error | undefined} */
+  let failure;
+  let heardAt = Date.now();
+  const draw = () => {
+    const [states, ageMs] = [statesOf(fleet), Date.now() - heardAt];
+    const silence = `nothing has been heard for ${Math.round(ageMs / 1000)} s`;
+    const trouble = failure?.message ?? (ageMs > FRESH_MS ? silence : undefined);
+    head.show([heardAt, trouble], () => summary(fleet, states, earlier, trouble));
     faults.show([fleet.faults, fleet.former_faults, barred(fleet)], () => provenFaults(fleet));
     nodes.show([[...states], troubles(fleet), fleet.waiting], () => nodeMap(fleet, states));
+    if (head.element.isConnected) showTitle();
   };
   const refresh = async () => {
-    const earlier = fleet;
     if (!document.hidden) {
       try {
-        fleet = await status(signal);
-        draw(earlier);
-      } catch (failure) {
-        if (failure instanceof Problem && failure.cause === "token") return reopen();
-        draw(undefined, /** @type {Error} */ (failure));
+        [earlier, fleet, failure] = [fleet, await status(signal), undefined];
+        heardAt = Date.now();
+      } catch (error) {
+        if (error instanceof Problem && error.cause === "token") return reopen();
+        [earlier, failure] = [undefined, /** @type {Error} */ (error)];
       }
+      draw();
     }
     if (!signal.aborted) setTimeout(refresh, REFRESH_MS);
   };
   draw();
   setTimeout(refresh, REFRESH_MS);
+  const ageing = setInterval(draw, FRESH_MS / 8);
+  signal.addEventListener("abort", () => clearInterval(ageing));
+  document.addEventListener("visibilitychange", draw, { signal });
   return [head.element, firstQuestions(program), nodes.element, faults.element];
 }
 
@@ -84,7 +96,7 @@ function troubles(fleet) {
  * @param {Fleet} fleet
  * @param {Map<string, string>} states
  * @param {Fleet | undefined} earlier
- * @param {Error | undefined} failure Why `fleet` could not be refreshed.
+ * @param {string | undefined} failure Why `fleet` may be out of date.
  */
 function summary(fleet, states, earlier, failure) {
   const liars = atFault(fleet, "lied");
@@ -93,7 +105,10 @@ function summary(fleet, states, earlier, failure) {
   const isTroubled =
     isStale ||
     !isKnown ||
-    [fleet.overdue, fleet.not_serving, fleet.short_of_copies, fleet.faults].flat().length > 0;
+    Boolean(fleet.needs_recovery) ||
+    [fleet.overdue, fleet.not_serving, fleet.short_of_copies, fleet.faults].flat().length > 0 ||
+    [fleet.lapsed_feeds ?? [], fleet.conflicts ?? [], fleet.cut_short].flat().length > 0 ||
+    Object.keys(fleet.waiting).length > 0;
   const isLoose = liars.some((name) => states.get(name) === "lied");
   const tone = isLoose ? "faulty" : isTroubled ? "unverified" : "verified";
   const proven = count(liars.length, "proven liar");
@@ -111,7 +126,7 @@ function summary(fleet, states, earlier, failure) {
     "section",
     { id: "fleet", class: `card ${tone}` },
     el("h1", "", `${count(fleet.nodes.length, "node")}, ${isKnown ? known : unknown}`),
-    failure && el("p", "warning", `Out of date: ${failure.message}. Still trying.`),
+    failure && el("p", "warning", `Out of date: ${failure}. Still trying.`),
     !failure &&
       !fleet.faults_complete &&
       el("p", "warning", "Too few notaries replied, so more faults may be proven."),

@@ -14,7 +14,7 @@ import {
 import { answerPage } from "./answer.js";
 import { ask, changes, Problem } from "./api.js";
 import { changesPage } from "./changes.js";
-import { el } from "./dom.js";
+import { el, showTitle } from "./dom.js";
 import { showEarlyCause } from "./early.js";
 import { fleetPage } from "./fleet.js";
 import { fillForm, form, knowsNames, offerNames, readForm } from "./form.js";
@@ -22,6 +22,7 @@ import { problemPage } from "./problem.js";
 
 /** How much history is drawn on each side of a question about one instant. */
 const NEARBY_MS = 3_600_000;
+const RETRY_MS = 2000;
 const NO_NODE = {
   cause: "usage",
   error: "this question is about one node",
@@ -75,8 +76,12 @@ async function render() {
   const page = await pageFor(here(), signal).catch((error) => problemPage(error, again));
   if (signal.aborted) return;
   main.replaceChildren(...page);
-  const title = main.querySelector("h1")?.textContent;
-  document.title = title ? `${title} · Inquest` : "Inquest";
+  showTitle();
+  // The status keeps itself up to date, also if it was opened during an outage.
+  const isStatus = (here().verb ?? "status") === "status";
+  if (isStatus && main.querySelector("#problem") && !main.querySelector("form")) {
+    setTimeout(() => signal.aborted || render(), RETRY_MS);
+  }
 }
 
 /** @param {Params} view @param {AbortSignal} signal @returns {Promise<Node[]>} */

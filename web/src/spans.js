@@ -5,6 +5,7 @@
 
 import { followUp } from "./address.js";
 import { badge, bar, button, el, paged, section } from "./dom.js";
+import { isUntested } from "./graph.js";
 import { burstVerb, clock, count, dated, duration } from "./words.js";
 
 const LISTED = 6;
@@ -31,6 +32,7 @@ export function bursts(graph) {
         `${burst.cut ? "at least " : ""}${count(burst.changes, "change")}`,
         to > from && ` in ${duration(to - from)}`,
         cause && `, as ${cause.node} ${graph.deed(cause)}`,
+        cause && isUntested(cause) && badge("unverified", "untested"),
       ),
       axis.bar(from, to),
     );

@@ -159,16 +159,19 @@ function trust(answer) {
     vertices.filter((v) => v.status === status).length;
   const [verified, all] = [having("verified"), vertices.length].map((n) => n.toLocaleString("en"));
   const untested = vertices.filter(isUntested).length;
-  const onPath = missing.some((gap) => gap.on_trigger_path);
+  const gaps = [true, false].flatMap((on_trigger_path) => {
+    const nodes = missing
+      .filter((it) => it.on_trigger_path === on_trigger_path)
+      .map((it) => it.node);
+    const some = nodes.length > 1 ? "gaps" : "a gap";
+    return nodes.length > 0 ? `${some} at ${named(nodes)}, ${place({ on_trigger_path })}` : [];
+  });
   return el(
     "span",
     "badges",
     answer.complete
       ? badge("verified", "complete")
-      : badge(
-          "unverified",
-          `partial: ${missing.length > 1 ? "gaps" : "a gap"} at ${named(missing.map(({ node }) => node))}, ${place({ on_trigger_path: onPath })}`,
-        ),
+      : badge("unverified", `partial: ${gaps.join("; ")}`),
     vertices.length > 0 &&
       badge(verified === all ? "verified" : "note", `${verified} of ${all} verified`),
     ...["unverified", "faulty"].map(

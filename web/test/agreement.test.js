@@ -88,6 +88,34 @@ test("the status asks for the token when that has changed", async () => {
   await giveToken();
 });
 
+test("the status is green only while it is fresh and no feed has stopped", async () => {
+  /** @type {object | "hangs" | "refuses"} */
+  let state = "refuses";
+  /** @type {(() => void)[]} */
+  const held = [];
+  await page.route("**/api/status", async (route) => {
+    if (state === "refuses") return route.abort();
+    if (state === "hangs") await new Promise((go) => held.push(() => go(undefined)));
+    const fleet = await (await route.fetch()).json();
+    const well = { horizon_state: "current", faults_complete: true, waiting: {} };
+    const none = { overdue: [], not_serving: [], short_of_copies: [] };
+    await route.fulfill({ json: { ...fleet, ...well, ...none, ...Object(state) } });
+  });
+  await open(url, { verb: "status" });
+  await text("#problem");
+  state = {};
+  await text("#fleet.verified");
+  state = "hangs";
+  await page.locator("#fleet.unverified", { hasText: "nothing has been heard for" }).waitFor();
+  assert.match(await page.title(), /liars unknown/);
+  state = {};
+  for (const go of held) go();
+  await text("#fleet.verified");
+  state = { lapsed_feeds: [{ node: "r-3", feed: "bgp", until: null }] };
+  await page.locator("#fleet.unverified", { hasText: "A feed has stopped" }).waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("a fleet with too few copies of a log does not look healthy", async () => {
   /** @type {string[]} */
   let short = [];

@@ -10,6 +10,7 @@ use inquest_query::screen::{fault_in_full, printable};
 use inquest_query::{ArchiveStatus, Asker, Fleet, HorizonState, date_to_type};
 use inquest_roster::{Standing, Time};
 
+use crate::admin::racks;
 use crate::exit;
 use crate::saving::{Destination, Kind};
 
@@ -28,11 +29,13 @@ pub struct Faults {
 
 /// A report on the fleet, not an answer: it exits 0 whatever it lists, unless it is out of date.
 pub async fn status(dir: &Dir, json: bool) -> anyhow::Result<ExitCode> {
-    let fleet = Asker::open(dir)?.status().await?;
+    let asker = Asker::open(dir)?;
+    let fleet = asker.status().await?;
     if json {
         exit::print_json(&fleet)?;
     } else {
-        exit::print(&summary(&fleet));
+        let racks = racks::warning(asker.cluster().rosters()).map(|it| format!("RACKS   {it}\n"));
+        exit::print(&(summary(&fleet) + &racks.unwrap_or_default()));
     }
     let is_stale = fleet.horizon_state == HorizonState::Stale;
     Ok(if is_stale { exit::TOO_NEW.into() } else { ExitCode::SUCCESS })

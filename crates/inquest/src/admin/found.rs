@@ -67,7 +67,11 @@ impl Init {
             path.display(),
             root.display()
         );
-        Ok((text, json!({"cluster": cluster, "version": 0, "nodes": count})))
+        let warning = super::racks::warning(&rosters).map(|it| format!("\n{it}"));
+        Ok((
+            text + &warning.unwrap_or_default(),
+            json!({"cluster": cluster, "version": 0, "nodes": count}),
+        ))
     }
 }
 

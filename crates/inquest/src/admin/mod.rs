@@ -7,7 +7,7 @@ mod inherited;
 mod inventory;
 mod log_ends;
 mod node_list;
-mod racks;
+pub mod racks;
 mod recover;
 mod retirements;
 mod retrieval;

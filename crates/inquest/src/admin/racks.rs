@@ -19,6 +19,20 @@ pub fn named(racks: &Racks, node: NodeId) -> Option<&String> {
     racks.get(&node).filter(|rack| !rack.starts_with(ASSUMED))
 }
 
+/// A line for the operator, if sealing would stop with the loss of one named rack.
+pub fn warning(rosters: &Rosters) -> Option<String> {
+    let duties = rosters.duties();
+    let (all, spare) = (duties.notaries().len(), duties.notaries().len() - duties.quorum());
+    let seats = duties.notaries().iter().filter_map(|&node| named(rosters.racks(), node)).counts();
+    let (rack, seats) = seats.into_iter().max_by_key(|&(rack, seats)| (seats, rack))?;
+    (seats > spare).then(|| {
+        format!(
+            "sealing stops if rack {rack} is lost: it has {seats} of the {all} notaries, and at most \
+             {spare} may be down"
+        )
+    })
+}
+
 /// Gives a rack to each node that `roster` adds or moves to another host without one. Refuses if that
 /// can only be an oversight.
 pub fn complete(racks: &mut Racks, roster: &Roster, before: Option<&Rosters>) -> Result<()> {
@@ -151,6 +165,17 @@ mod tests {
                 assert!(most_logs_at_a_node(&rosters) <= 2 * COPIES, "{first}");
             }
         }
+    }
+
+    #[test]
+    fn three_equal_racks_get_a_warning_and_four_do_not() {
+        let warning_with = |count: u16| {
+            let roster = grown(None, 0..12).latest().clone();
+            let racks = (0..12).map(|node| (NodeId(node), format!("a{}", node % count))).collect();
+            warning(&Rosters::found_with_racks(&root(), roster, &racks).unwrap())
+        };
+        assert!(warning_with(3).unwrap().contains("3 of the 7 notaries, and at most 2"));
+        assert_eq!((warning_with(4), warning(&grown(None, 0..12))), (None, None));
     }
 
     #[test]
