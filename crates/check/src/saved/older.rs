@@ -42,7 +42,8 @@ pub(super) fn judge(saved: &Answer, drawn: &Answer, searched: &Answer, roster: &
         found.get(&*old.id).is_some_and(|it| is_settled(it) && old.rule != it.rule)
     };
     let is_alike = causes(saved, &own) == causes(searched, &found)
-        && [saved.outcome, Some(Outcome::Unknown)].contains(&searched.outcome);
+        && (saved.outcome == searched.outcome
+            || [saved.outcome, searched.outcome].contains(&Some(Outcome::Unknown)));
     if saved.question != drawn.question || saved.seal != drawn.seal {
         Match::Revised("question")
     } else if own.len() != saved.vertices.len() || !saved.vertices.iter().all(is_proven) {
@@ -67,7 +68,10 @@ pub(super) fn judge(saved: &Answer, drawn: &Answer, searched: &Answer, roster: &
         Match::Unsearched
     } else if !drawn.drawn.tried.iter().all(|link| has_link(link, [&own, &found], drawn)) {
         Match::Revised("links")
-    } else if !is_alike && !has_other_cures(saved, drawn, searched) {
+    } else if !is_alike
+        && !has_other_cures(saved, drawn, searched)
+        && !has_one_side_of_a_lapse(saved, searched)
+    {
         Match::Revised("summary")
     } else if !is_alike || shown::leaves_out(saved, &shown(saved, drawn, searched)) {
         Match::Unsearched
@@ -103,6 +107,18 @@ fn has_other_cures(saved: &Answer, drawn: &Answer, searched: &Answer) -> bool {
             .all(|it| passed.contains(it) || searched.root_causes.contains(it))
         && alone.all(|it| saved.root_causes.contains(it) || !is_change(it))
         && (saved.outcome == searched.outcome || leads_otherwise && has_its_outcome)
+}
+
+/// Where a renewal ran out, today's search names both that and the tick. Earlier ones named either.
+fn has_one_side_of_a_lapse(saved: &Answer, searched: &Answer) -> bool {
+    fn named(answer: &Answer) -> HashSet<&String> {
+        let bursts = answer.bursts.iter().flatten().chain(&answer.net_change);
+        bursts.flat_map(|it| &it.causes).chain(&answer.root_causes).collect()
+    }
+    searched.vertices.iter().any(|it| it.ran_out.is_some())
+        && !saved.root_causes.is_empty()
+        && saved.root_causes.iter().all(|it| searched.root_causes.contains(it))
+        && named(saved).is_subset(&named(searched))
 }
 
 /// None if it is a claim about every node, which the test of one cause cannot show.

@@ -206,6 +206,7 @@ fn an_older_label_passes_another_drawing_and_no_false_vertex_edge_or_conclusion(
     for (number, forgery) in forgeries.into_iter().enumerate() {
         assert!(matches!(after(forgery), Match::Revised(_)), "forgery {number}");
     }
+    assert_eq!(after(&|it| it.outcome = Some(Outcome::Unknown)), Match::Redrawn);
     // Where a search stopped can only be its release's word.
     assert_eq!(
         after(&|it| it.limits.push("only the last 64 holds were followed".to_owned())),
@@ -249,6 +250,23 @@ fn an_older_label_passes_no_absence_as_the_cause_of_a_route_that_is_filtered_twi
         let forged = Answer { outcome, root_causes, ..answer.clone() };
         assert!(matches!(as_older(&stage, &forged, &walk.proof()), Match::Revised(_)), "{table}");
     }
+}
+
+#[test]
+fn an_older_answer_may_name_a_lapsed_renewal_without_its_tick() {
+    let rules = "input want(-> until: int). input clock(-> now: int). derived live().
+        rule alive: live() :- want(Until), clock(Now), Now <= Until.";
+    let mut stage = Stage::of(4, rules, &[]);
+    for tick in 0..15 {
+        stage.put(0, &format!("clock({tick})"));
+        (tick <= 8).then(|| stage.put(0, &format!("want({})", tick + 3)));
+        stage.wait(1);
+    }
+    let subject = Subject::Why { node: id(0), pattern: stage.pattern("live()"), change: None };
+    let (walk, Verdict { mut answer, .. }) = stage.walk(stage.question(subject));
+    assert_eq!(answer.root_causes.len(), 2, "{answer:#?}");
+    answer.root_causes.pop();
+    assert_eq!(as_older(&stage, &answer, &walk.proof()), Match::Unsearched);
 }
 
 #[test]
