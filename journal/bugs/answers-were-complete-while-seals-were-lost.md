@@ -10,5 +10,6 @@ An older seal is a true past, but it lacks the losses that nodes have admitted s
 **Fix.** Those two halts count as claims too. As before, it takes more claims than may be lies. The gap now says that the notaries "have lost seals".
 
 **Test.** `a_rollback_makes_answers_partial_by_one_proof_or_more_claims_than_may_be_lies`. It had pinned three waiting notaries as complete, against the manual.
+So had `a_gateway_that_ran_through_a_restore_…`, by asking for exit 0. It now demands the tuple, no gap but this one, and the same answer from the gateway.
 
 **Cost.** Answers are partial until the table is found or `recover` has run.

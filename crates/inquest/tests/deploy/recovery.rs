@@ -111,10 +111,14 @@ fn a_gateway_that_ran_through_a_restore_answers_about_the_time_before_the_backup
     restore(&mut site, &restored, lose_disk);
     eventually("status to say so", || site.printed(&["status"]).contains("`inquest recover"));
     eventually("the gateway's answer", || {
-        let direct = site.run(&["get", "r-0", WRITE, "--at", &at]);
         let ask = ["get", "r-0", WRITE, "--at", &at, "--json", "--gateway", &gateway.url];
-        let answer: Value = serde_json::from_str(&site.printed(&ask)).unwrap_or_default();
-        ["complete", "digest", "seal"].iter().all(|&field| answer[field] == direct[field])
+        let [direct, relayed] = [&ask[..6], &ask]
+            .map(|args| serde_json::from_str::<Value>(&site.printed(args)).unwrap_or_default());
+        // The seals that were lost may have shown losses of that time, and nothing else is missing.
+        let gaps = direct["missing"].as_array().map_or(&[][..], Vec::as_slice);
+        (direct["tuples"] == json!([WRITE]) && direct["complete"] == false)
+            && gaps.iter().all(|gap| gap["reason"].to_string().contains("lost seals"))
+            && ["complete", "digest", "seal", "missing"].iter().all(|&it| relayed[it] == direct[it])
     });
 }
 
