@@ -14,6 +14,9 @@
 | `design_missed_deadline_names_bystander` | What had last changed a blocker was called tested, with no trial. | The record that began the block is nominated, and tried with all inputs as they were at the deadline. |
 | `oncall_late_is_exact_behind_a_dead_holder` | A renewal behind a gap was passed over in silence. | The total then reads "at least". |
 
+**Two mistakes in the first fix.** A tester of it found that the tick which had allowed a blocking choice took the place of the deadline's, since it ended the trail of the tuple's last match. Only that trail's direct cause counts now.
+And the judge's own tests found a `due` time that "ran out" although a blocker had kept its tuple away until then. Nothing runs out at a deadline that was missed.
+
 **Tests.** `clocks.rs` and `deadlines.rs` in `crates/query/tests/counterfactuals`.
 
 **Changed tests.** Those in `deadlines.rs` demanded that the tick be left out. They now demand that it comes last, is the one at the deadline, and is tested. The judge of random questions takes that tick for the standing one only

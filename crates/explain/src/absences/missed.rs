@@ -3,10 +3,10 @@
 //! These causes are only nominated. The test of the cures keeps those that pass.
 
 use foldhash::HashSet;
-use inquest_lookups::{Missed, TrailFinding, TrailQuery, WhyNotFinding, WhyNotQuery};
+use inquest_lookups::{Missed, RACE_MS, TrailFinding, TrailQuery, WhyNotFinding, WhyNotQuery};
 use inquest_proof::Id;
-use inquest_roster::Position;
-use inquest_rules::Tuple;
+use inquest_roster::{Position, Time};
+use inquest_rules::{Pattern, Tuple};
 use inquest_sealed::answer::Outcome;
 use inquest_sealed::cap::Cap;
 use itertools::Itertools;
@@ -80,8 +80,11 @@ impl<'w> Graph<'w> {
                 list.push((tick.is_none(), (Reason::Replaced, outcome, cause)));
             }
         }
-        let ending = self.why_not.ending.and_then(|it| self.trails.from.get(&it)?.last().copied());
-        if let Some(tick) = ending.filter(|_| !self.is_about_staying()) {
+        let ending =
+            self.why_not.ending.and_then(|it| self.direct_cause(self.trails.from.get(&it)?));
+        if let Some(tick) =
+            ending.filter(|_| !self.is_about_staying() && self.why_not.tests.deadlines.is_empty())
+        {
             self.put_in_place_of_later_ticks(tick);
         }
         self.expand_from(first);
@@ -95,6 +98,16 @@ impl<'w> Graph<'w> {
             likely.into_iter().filter(|_| !self.deadlines.lapses.is_empty()).collect(),
             true,
         );
+    }
+
+    /// Whether the tuples of a vertex were kept away until a tick of this time. Nothing has then run out with it.
+    pub(crate) fn has_missed(&self, at: usize, tick: Time) -> bool {
+        let place =
+            |at: usize| (self.vertices[at].id.node(), self.pattern_of(at).map(Pattern::table));
+        let mut deadlines = self.why_not.tests.deadlines.iter();
+        deadlines.any(|it| {
+            place(it.at) == place(at) && (it.time..=it.time.plus_ms(RACE_MS)).contains(&tick)
+        })
     }
 
     /// Adds some causes before the others, or after them.

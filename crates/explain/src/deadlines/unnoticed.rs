@@ -34,6 +34,7 @@ impl<'w> Graph<'w> {
                 found.extend(all.filter(|it| it.is_likely).map(|it| (at, node, it)));
             }
         }
+        found.retain(|&(at, _, overdue)| !self.has_missed(at, overdue.tick.time));
         found.retain(|&(_, node, overdue)| {
             let start = self.index_of(&Id::Record(node, overdue.last.position));
             let known = self.deadlines.lapses.iter().map(|it| it.cause).collect_vec();

@@ -230,6 +230,23 @@ rule ship: shipped(Job) :- due(Job, Slot), clock(Now), Now <= Slot, not level(Jo
 }
 
 #[test]
+fn the_tick_that_allowed_a_blocker_is_not_that_of_the_deadline() {
+    let rules = "
+input due(job: text, slot: int).
+input finished(job: text, slot: int).
+choice start(job: text, slot: int).
+derived active(job: text, slot: int).
+derived on_time(job: text, slot: int).
+rule running: active(Job, Slot) :- start(Job, Slot), not finished(Job, Slot).
+rule punctual: on_time(Job, Slot) :- due(Job, Slot), clock(Now), Now <= Slot, not active(Job, _).
+allow launch: start(Job, Slot) :- due(Job, Slot), clock(Now), Now >= Slot, not active(Job, _).";
+    let due = "put r-0 due(a, 3)\nput r-0 due(a, 8)";
+    let events = [(0, due), (3, "put r-0 start(a, 3)"), (10, "put r-0 finished(a, 3)")];
+    let answer = answer(&ticking(rules, &events), "why-not r-0 on_time(a, 8)");
+    assert_eq!(tested_causes(&answer), ["r-0 start(a, 3)", "r-0 clock(9)"], "{}", screen(&answer));
+}
+
+#[test]
 fn a_follower_that_stopped_comes_before_the_write_that_left_it_behind() {
     let mut story = "
 input leader(-> peer: node).
