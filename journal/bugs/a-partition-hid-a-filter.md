@@ -10,11 +10,12 @@ the receiver had been on the same side. And it takes the sender's reset out of t
 
 **Fix.** A sender is needed if the receiver had a live session with it, or was cut off too and had not given it up. Both are facts of the receiver's log and the
 seal, so they do not change with the sender's return. While a sender is only overdue, the same trial is run as if it were cut off. If the answer would then do
-without it, its reset is a lead and not verified.
+without it, its reset is a lead and not verified. That also holds for one that is cut off and that a check needs only until it is back. The first version left
+that out, which a test of the fix found as `return_takes_back_a_verified_reset`.
 
 **Option that lost.** To show the reset always brings back a gap at the dead node, as [the list of open bugs](../open-bugs.md) had recorded.
 
-**Tests.** `a_filter_among_nodes_that_were_cut_off_together_is_a_cause` and `the_cut_off_of_a_dead_peer_takes_back_nothing_that_was_verified`.
+**Tests.** `a_filter_among_nodes_that_were_cut_off_together_is_a_cause`, and the two in `cut_offs.rs` that end in `…_takes_back_nothing_that_was_verified`.
 
 **Cost.** A `why-not` on the smaller side of a partition reads the ends of its nodes' peers, and is partial until those are back. In a small fleet, one beside an
 overdue peer that was reset also reads the fleet's notes.

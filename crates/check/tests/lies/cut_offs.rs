@@ -161,6 +161,35 @@ fn the_cut_off_of_a_dead_peer_takes_back_nothing_that_was_verified() {
     }
 }
 
+/// `r-0` hears it for longer than the notaries do, so a check needs its end only until that is sealed.
+#[test]
+fn the_return_of_a_peer_that_was_cut_off_takes_back_nothing_that_was_verified() {
+    let links = [(0, 1, 20), (0, LATE, 1), (1, LATE, 1), (1, 4, 1), (0, 2, 5), (2, 4, 26)];
+    let mut stage = Stage::of(LATE + 1, STANDARD, &links);
+    stage.put(4, ORIGIN);
+    stage.wait(7);
+    stage.nodes[LATE].is_dead = true;
+    stage.cut_off(LATE);
+    stage.wait(1);
+    stage.nodes[LATE].conduct = Conduct::Paused(stage.now.plus_ms(600_000));
+    stage.wait(1);
+    let from = stage.now;
+    stage.wait(1);
+    [0, 1].into_iter().for_each(|peer| stage.reset(peer, LATE));
+    stage.wait(4);
+    stage.retract(4, ORIGIN);
+    stage.wait(16);
+    let pattern = stage.pattern("route(10.0.0.0/8, r-0)");
+    let mut question = stage.question(Subject::WhyNot { node: id(1), pattern });
+    question.scope.from = from;
+    let [first, second] = across_the_return(stage, &[0, 1], &[question]).remove(0);
+    assert!(
+        !first.complete && second.complete && second.cut_off == ["r-5"],
+        "{first:#?} {second:#?}"
+    );
+    assert_fills_in(&first, &second, "");
+}
+
 /// A row keeps only its last few late spans, and an abridged seal none of a log that was not read.
 #[test]
 fn no_cause_depends_on_whether_a_peer_was_sealed_late() {

@@ -38,13 +38,12 @@ impl<'w> Graph<'w> {
         (is_idle || self.wanted.len() > wanted) && self.spares(sender, Some(under))
     }
 
-    /// Whether a sender is overdue, and the answer may do without it once the seal shows it to be cut off.
+    /// Whether a sender is unsealed, and the answer may do without it once it is cut off, or back from that.
     pub(super) fn may_do_without(&mut self, sender: NodeId) -> bool {
         let to = self.question.scope.to;
         let is_silent = |it: &Self, node| it.noted_until(node) < to;
         is_silent(self, sender)
             && self.cut_off_since(sender).is_none()
-            && !self.cut_offs.needed.contains(&sender)
             && !self.is_out(sender)
             && self.is_absent_with_all_heard(is_silent) == Some(true)
     }
