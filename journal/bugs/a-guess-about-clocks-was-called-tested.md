@@ -20,7 +20,8 @@ And the judge's own tests found a `due` time that "ran out" although a blocker h
 **Tests.** `clocks.rs` and `deadlines.rs` in `crates/query/tests/counterfactuals`.
 
 **Changed tests.** Those in `deadlines.rs` demanded that the tick be left out. They now demand that it comes last, is the one at the deadline, and is tested. The judge of random questions takes that tick for the standing one only
-if the tuple went with it, or its time is said to have run out then. It lets a tested cause that has risen twice do without a listed cure, and still checks by itself that such a cause is no bystander.
+if the tuple went with it, or its time is said to have run out then. It lets an answer do without a listed cure if a tested cause has risen twice, and its own model finds no cure among the tested causes that leaves that number as high.
+Such an answer may still lack a cure that edits something else, such as a new renewal beside a missing link (seed 10573000006).
 It also counts a renewal as due if it alters what allows a named choice, or if a listed cure has it.
 
 **Cost.** One more cause in the answer about a lease. Under rules that may have a deadline, `why` and `why-not` make one more lookup for each such table and node on their trails. That lookup, `RanOut`, is new.

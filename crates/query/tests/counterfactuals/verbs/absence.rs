@@ -250,7 +250,7 @@ impl Hearing<'_> {
     }
 
     /// What a user might do about a cause.
-    fn remedies(&self, cause: &Cause) -> Vec<Edit> {
+    pub(super) fn remedies(&self, cause: &Cause) -> Vec<Edit> {
         let universe = &self.past.universe;
         let Some(change) = cause.change.map(|it| &self.past.changes[it]) else {
             return self.lacking(cause).map(|it| universe.matching(&it)).unwrap_or_default();

@@ -6,6 +6,7 @@ use itertools::Itertools;
 
 use super::{Cause, Hearing, Mistake, forbid, time};
 use crate::case::Verb;
+use crate::cures::Cures;
 use crate::facts::{Edit, Pattern};
 use crate::past::combinations;
 use crate::syntax::{Row, Value};
@@ -179,10 +180,18 @@ impl Hearing<'_> {
         self.has_risen_twice(tick) && (has_ended || noted.contains(&time))
     }
 
-    /// Whether a tested cause has risen again and again. No cure may take such a number back.
-    pub(super) fn names_a_clock(&self) -> bool {
+    /// Whether a tested cause has risen again and again, and the tested causes have no cure but by taking that back.
+    pub(super) fn needs_a_clock_turned_back(&self, is_to_stand: bool) -> bool {
         let tested = self.causes.iter().filter(|it| !it.vertex.is_untested());
-        tested.filter_map(|it| it.change).any(|it| self.has_risen_twice(it))
+        let clock = |cause: &Cause| cause.change.filter(|&it| self.has_risen_twice(it));
+        let others = tested.clone().flat_map(|cause| {
+            let now = clock(cause).map(|it| &self.past.changes[it].after);
+            self.remedies(cause).into_iter().filter(move |edit| now.is_none_or(|it| edit.1 > *it))
+        });
+        let is_cured = |fleet: &_| self.value(fleet).is_some() == is_to_stand;
+        tested.clone().any(|it| clock(it).is_some())
+            && !Cures::new(self.past, &self.question.pattern, is_cured)
+                .is_among(&others.collect_vec())
     }
 
     fn has_risen_twice(&self, change: usize) -> bool {

@@ -41,7 +41,7 @@ impl Hearing<'_> {
         let is_tested = tested.clone().next().is_some();
         // What failed to happen before a deadline has a test of its own, and the past has no cure.
         let is_past = answer.cure.is_empty()
-            && (self.names_a_clock()
+            && (self.needs_a_clock_turned_back(is_to_stand)
                 || answer
                     .vertices
                     .iter()
