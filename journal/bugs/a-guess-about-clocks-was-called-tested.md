@@ -17,6 +17,9 @@
 **Two mistakes in the first fix.** A tester of it found that the tick which had allowed a blocking choice took the place of the deadline's, since it ended the trail of the tuple's last match. Only that trail's direct cause counts now.
 And the judge's own tests found a `due` time that "ran out" although a blocker had kept its tuple away until then. Nothing runs out at a deadline that was missed.
 
+**Two more, from another tester.** `why-not` of a standby named the old leader's lapse first, which had only helped. It had passed by a cure that lowered it. A lapse now passes only by a higher number.
+And a clock that was just given afresh could still be turned back. A keyless number that is the Unix time is now never lowered.
+
 **Tests.** `clocks.rs` and `deadlines.rs` in `crates/query/tests/counterfactuals`.
 
 **Changed tests.** Those in `deadlines.rs` demanded that the tick be left out. They now demand that it comes last, is the one at the deadline, and is tested. The judge of random questions takes that tick for the standing one only

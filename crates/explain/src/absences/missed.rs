@@ -76,6 +76,7 @@ impl<'w> Graph<'w> {
             let Some((node, position)) = self.place_of(cause) else { continue };
             let is_last = self.why_not_query(node, WhyNotQuery::IsLast(position), Some(cause));
             if matches!(is_last, Some(WhyNotFinding::IsLast(true))) {
+                self.why_not.tests.nominees.extend(is_likely.then_some(cause));
                 let list = if is_likely { &mut likely } else { &mut others };
                 list.push((tick.is_none(), (Reason::Replaced, outcome, cause)));
             }

@@ -166,6 +166,37 @@ fn a_silent_member_that_would_not_have_led_is_not_named() {
 }
 
 #[test]
+fn a_rivals_lapse_that_only_helped_is_no_cause() {
+    let story = members(THIRD, &[(4, &[1, 2, 3], ""), (5, &[1, 3], ""), (6, &[3], "")]);
+    let answer = answer(&story, "why-not r-0 leader(r-2, _)");
+    let causes = causes(&answer);
+    assert_eq!(causes[0], "r-2 beat(104)", "{}", screen(&answer));
+    assert!(causes.iter().all(|it| !it.starts_with("r-1")), "{}", screen(&answer));
+}
+
+#[test]
+fn no_cure_turns_back_the_unix_time_although_it_was_just_given_afresh() {
+    // The story begins at this time.
+    let start = 1_800_000_000;
+    let story = format!(
+        "
+input clock(-> now: int).
+input cert(name: text -> expires: int).
+derived valid(name: text).
+rule check: valid(Name) :- cert(Name, Expires), clock(Now), Now < Expires.
+nodes 1
+put r-0 cert(www, {})
+put r-0 clock({start})
+wait 8000
+put r-0 clock({})
+",
+        start + 6,
+        start + 8
+    );
+    assert_keeps_the_time(&answer(&story, "why-not r-0 valid(www)"));
+}
+
+#[test]
 fn what_came_after_a_failover_is_no_cause_of_it() {
     let story = members("", &[(12, &[1, 2], ""), (6, &[2], "drop r-1 store(r-0)"), (2, &[2], "")]);
     let answer = answer(&story, "why r-0 leader()");

@@ -1,6 +1,7 @@
 //! Runs cures, and leaves out of one what it does not need.
 
 use foldhash::{HashMap, HashSet};
+use inquest_lookups::rise;
 use inquest_proof::Id;
 use inquest_roster::NodeId;
 use inquest_rules::{Program, Tuple};
@@ -225,7 +226,19 @@ impl<'g, 'w> Tester<'g, 'w> {
         };
         let near =
             [node, None].into_iter().dedup().filter_map(|it| self.by_node.get(&it)).flatten();
-        near.copied().filter(|&at| self.causes[at].is_undone_by(remedy)).collect_vec().into_iter()
+        let is_undone = |&at: &usize| {
+            self.causes[at].is_undone_by(remedy) && self.renews(at, remedy) != Some(false)
+        };
+        near.copied().filter(is_undone).collect_vec().into_iter()
+    }
+
+    /// Whether a remedy gives a cause a higher number. None unless that cause is named only for having run out.
+    fn renews(&self, at: usize, remedy: &Remedy) -> Option<bool> {
+        let (graph, at) = (self.graph(), self.causes[at].at);
+        graph.ran_out(at).filter(|_| graph.why_not.tests.nominees.contains(&at))?;
+        let last = &graph.record_at(at)?.entry.event()?.tuple;
+        let renewed = remedy.edit().and_then(|it| it.to.as_ref());
+        Some(renewed.is_some_and(|it| rise(graph.cluster.latest_program(), last, it).is_some()))
     }
 
     /// The likeliest first.

@@ -18,6 +18,7 @@ pub(super) const DEPENDS_ON_ORDER: &str =
 const DRAWN_ORDERS: u64 = 12;
 /// A number that is so many times the one that stands is a guess.
 const FAR: u64 = 16;
+const EARLIEST_UNIX_TIME: u64 = 1_000_000_000;
 
 /// A cure with a flaw shows that its causes mattered, but is no advice.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,17 +54,21 @@ impl Tester<'_, '_> {
             && graph.names_the_subject(key)
     }
 
-    /// Whether it drops or lowers a number that keeps rising. It may take back just the last rise, if that was out of step.
+    /// Whether it drops or lowers the Unix time, or a number that keeps rising. It may take back just the last rise, if that was out of step.
     fn turns_a_clock_back(&mut self, remedy: &Remedy) -> Option<bool> {
         let Remedy::Edit(Edit { node, key, to }) = remedy else { return None };
         let (names, last) = (self.graph().cluster.latest_program(), self.last_change(*node, key)?);
         let (now, before) = (last.now.as_ref()?, last.earlier.first()?);
-        rise(names, before.as_ref()?, now)?;
+        let has_risen = before.as_ref().is_some_and(|it| rise(names, it, now).is_some());
+        let is_keyless = names.values(key).iter().all(Option::is_none);
+        let is_large = |it: &Value| matches!(*it, Value::Int(it) if it >= EARLIEST_UNIX_TIME);
+        let may_tell_time = is_keyless && names.values(now).iter().flatten().any(is_large);
+        (has_risen || may_tell_time).then_some(())?;
         to.as_ref().map_or(Some(0), |to| rise(names, to, now))?;
         let graph = self.graph_mut();
         let pace = graph.pace_at(*node, last.position, graph.root?)?;
         let is_clock = pace.is_routine() && (pace.tells_time() || !graph.names_the_subject(key));
-        Some(is_clock && (pace.is_steady() || to != before))
+        Some(may_tell_time && pace.tells_time() || is_clock && (pace.is_steady() || to != before))
     }
 
     fn last_change(&mut self, node: NodeId, key: &Tuple) -> Option<Arc<LastChange>> {
