@@ -149,8 +149,10 @@ fn summary(fleet: &Fleet) -> String {
     }
     let more = if fleet.faults.is_empty() {
         ""
-    } else {
+    } else if fleet.faults.iter().any(|fault| fault.kind == FaultKind::Lied) {
         "`inquest faults` says what was false, and what to do\n"
+    } else {
+        "`inquest faults` says what was lost, and what to do\n"
     };
     let waiting = fleet.waiting.iter().take(LISTED);
     let waiting = waiting.map(|(node, why)| format!("WAITING {node}: {}\n", printable(why)));

@@ -319,7 +319,8 @@ fn the_loss_of_an_old_block_is_sealed_when_it_has_been_accepted() {
     cluster.kill("r-0");
     let ran = cluster.ask(&question).exits(3);
     assert!(ran.answer().missing.iter().all(|gap| !gap.retry), "{ran}");
-    assert!(cluster.run(&["status"]).stdout.contains("LOST    r-0"));
+    let status = cluster.run(&["status"]).stdout;
+    assert!(status.contains("LOST    r-0") && status.contains("says what was lost"), "{status}");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use inquest_check::Evidence;
+use inquest_check::{Evidence, FaultKind};
 use inquest_net::{Lane, Mesh};
 use inquest_roster::{Amendment, Never, NodeId, decode, encode};
 use rand::seq::IndexedRandom;
@@ -119,7 +119,8 @@ pub(crate) fn keep(node: &Handles, evidence: &Evidence) -> Result<(), String> {
     let id = FaultId::of(&fault, evidence, &cluster);
     if node.faults.keep(id, evidence).map_err(|e| e.to_string())? {
         if evidence.kept().is_none() {
-            tracing::warn!("proven fault: {}", fault.summary);
+            let proven = if fault.kind == FaultKind::Lied { "fault" } else { "loss of data" };
+            tracing::warn!("proven {proven}: {}", fault.summary);
         }
         node.inboxes.gossip.push_own(GossipJob::Spread);
     }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ChangesQuestion, Tally};
 use crate::dating::as_typed_again;
-use crate::screen::repeat_command;
+use crate::screen::{repeat_command, shell_line};
 
 /// For each table.
 const MAX_KEYS: usize = 1000;
@@ -207,7 +207,7 @@ impl ChangedKey {
 pub(super) fn command(asked: &Asked) -> String {
     let by_node = asked.node.iter().flat_map(|node| ["--node", node]);
     let words = ["inquest", "changes"].into_iter().chain(asked.tuple.as_deref()).chain(by_node);
-    shlex::try_join(words.chain(["--from", &asked.from, "--to", &asked.to])).unwrap_or_default()
+    shell_line(words.chain(["--from", &asked.from, "--to", &asked.to]))
 }
 
 /// Busiest first, and of equals the latest, to the second.

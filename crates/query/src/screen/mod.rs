@@ -3,6 +3,7 @@
 mod bursts;
 mod effects;
 mod observed;
+mod shell;
 mod trail;
 mod waits;
 mod why_not;
@@ -20,6 +21,7 @@ use serde::Serialize;
 
 use crate::dating::{as_typed_again, is_ahead};
 
+pub(crate) use shell::shell_line;
 pub use words::{deed, outcome, repeat_command};
 
 /// How many gaps, faults and other changes the verdict lists.

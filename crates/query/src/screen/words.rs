@@ -136,7 +136,7 @@ pub fn repeat_command(question: &Asked) -> String {
     if question.lookback_ms != DEFAULT_LOOKBACK_MS {
         words.extend(["--lookback", &lookback]);
     }
-    shlex::try_join(words).unwrap_or_default()
+    super::shell_line(words)
 }
 
 /// What follows a cause or an effect that has not passed its test.
