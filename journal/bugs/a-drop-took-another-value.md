@@ -11,4 +11,7 @@ It is refused, and not confirmed as changing nothing, for the sake of late write
 
 **Test.** `a_drop_takes_its_own_value_and_no_other_unless_it_is_a_feeds`.
 
-**Cost.** A program that dropped a key by an outdated tuple now gets a rejection. A node of 0.6.0 still goes by the key. So does a drop that gives only some of several values.
+**Cost.** A program that dropped a key by an outdated tuple now gets a rejection. A node of 0.6.0 still goes by the key.
+
+**What the first fix left.** A test of the fix found that a drop with only some of its values still went by the key: `drop 'lease(db, bob)'` took alice's lease.
+Such a drop is now a mistake that asks for the missing value. `a_drop_names_all_of_its_values_or_none` shows it.

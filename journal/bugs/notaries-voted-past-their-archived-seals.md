@@ -12,3 +12,7 @@ Each notary also replaced its object every fourth seal in a fleet of four, which
 **Tests.** `notaries_whose_roster_is_too_old_for_their_archived_seals_do_not_vote` and `what_was_given_up_while_the_store_was_down_comes_back_with_it`.
 
 **Cost.** A new cluster whose roster names an archive starts only once that answers. With under eight notaries, the archived seal can be up to eight seals old, divided by their number.
+
+**A regression of the fix.** A test of it flipped one bit of an archived seal's roster version. That notary never voted again, and never replaced the object. A liar could leave such an object for the machine that replaces it.
+A seal under an unknown version now holds a notary only if a node that is active in the known roster has signed it. `a_damaged_archived_seal_that_names_a_later_roster_is_replaced` shows it.
+Two cases are left. A liar that is still active can sign such an object for one that is being thrown out, and the operator must then delete it. A true seal holds nobody if all of its signers have keys that the old roster lacks.

@@ -15,3 +15,7 @@ A late write leaves out its reason once the state is seven eighths full. Blocks 
 
 **Cost.** About 20 bytes of memory and one hash for each input with a reason. Observations have a stamp in `who`, so a feed fills the state somewhat sooner.
 How well values compress is still learnt a quarter of a block late.
+
+**A regression of the fix.** A test of it upgraded a node with `state_limit = "4 MiB"` and 30,000 inputs that shared a reason of 200 bytes. The node went from 10% full to 155%, refused every write, and cut a sound link.
+Reasons need only fit in a snapshot, so a limit below that size now bounds the tuples alone, as in 0.6.0. `a_lowered_limit_bounds_the_tuples_and_not_their_reasons` shows it.
+A node with over about 380 MiB of reasons that compress well would still be overfull after its upgrade. That was worked out and not shown, and has an upgrade step.

@@ -21,7 +21,7 @@ const SENT_TO: &str = "to ";
 pub enum Columns {
     All,
     Key,
-    /// All if it has them, and otherwise the key.
+    /// The key if it names no value, and otherwise all.
     Given,
 }
 
@@ -38,7 +38,7 @@ impl Program {
         read().map_err(|mistake| mistake.located(text))
     }
 
-    /// Reads what is to be dropped: a tuple if it has all of its values, and otherwise a key.
+    /// Reads what is to be dropped: a key, or a tuple with all of its values.
     pub fn parse_dropped(&self, text: &str, roster: &Roster) -> Result<Tuple, ParseError> {
         let read = || Typed::read(self, text, roster)?.tuple(self, Columns::Given);
         read().map_err(|mistake| mistake.located(text))
@@ -279,7 +279,10 @@ impl<'a> Typed<'a> {
         }
         let table = self.table;
         let is_whole = self.values.iter().flatten().count() == table.columns.len();
-        let key_only = columns == Columns::Key || columns == Columns::Given && !is_whole;
+        let has_value = self.values.iter().skip(table.key_columns).any(Option::is_some);
+        // An observation goes by its key, whatever values the feed last had.
+        let is_key = !has_value || !is_whole && table.observed.is_some();
+        let key_only = columns == Columns::Key || columns == Columns::Given && is_key;
         let needed = if key_only { table.key_columns } else { table.columns.len() };
         let values: Vec<_> = self.values.iter().take(needed).map_while(Clone::clone).collect();
         if let Some(column) = table.columns[..needed].get(values.len()) {

@@ -23,8 +23,8 @@ const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args, Clone, Copy, Default)]
 pub struct Retrieval {
-    /// Go on although the archive fails, and do without what only it may have until it works
-    // Lets a fleet recover while the store is down. Off because nodes lack those writes until it is back.
+    /// Go on although the archive fails, and do without what only it may have. Under accept-loss, inputs may be gone for good
+    // Lets a fleet recover while the store is down. Off because nodes then lack those writes.
     // Turn it on if the store is gone, or only a liar says that it fails.
     #[arg(long)]
     without_archive: bool,

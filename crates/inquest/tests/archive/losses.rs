@@ -272,6 +272,31 @@ fn notaries_whose_roster_is_too_old_for_their_archived_seals_do_not_vote() {
     eventually(|| cluster.run(&["put", "r-1", "originate(10.3.0.0/16)"]).tried());
 }
 
+#[test]
+fn a_damaged_archived_seal_that_names_a_later_roster_is_replaced() {
+    let cluster = Cluster::empty();
+    let archive = cluster.dir().join("archive");
+    let url = format!("file://{}", archive.display());
+    cluster.run(&["lab", "up", "--nodes", "4", "--archive", &url]).ok();
+    let await_sound_anchors = || {
+        eventually(|| {
+            let versions =
+                Vec::from_iter(anchors(&archive).map(|it| it.header.next_roster_version));
+            (versions == [1; 4]).then_some(()).ok_or(format!("{versions:?}"))
+        })
+    };
+    await_sound_anchors();
+    cluster.run(&["lab", "down"]).ok();
+    for path in files_under(&archive).into_iter().filter(|it| it.ends_with("last")) {
+        let mut seal: Excerpt = inquest_roster::decode(&std::fs::read(&path).unwrap()).unwrap();
+        seal.header.next_roster_version ^= 64;
+        std::fs::write(path, inquest_roster::encode(&seal)).unwrap();
+    }
+    cluster.run(&["lab", "start", "--all"]).ok();
+    await_sound_anchors();
+    cluster.run(&["put", "r-1", "originate(10.3.0.0/16)"]).ok();
+}
+
 fn anchors(archive: &Path) -> impl Iterator<Item = Excerpt> {
     let seals = files_under(archive).into_iter().filter(|it| it.ends_with("last"));
     seals.map(|path| inquest_roster::decode(&std::fs::read(path).unwrap()).unwrap())

@@ -31,9 +31,10 @@ pub(super) struct Room {
     /// See [`Tuning::block_bytes`].
     block: usize,
     pub reasons: Reasons,
-    /// How many times the [estimate](Self::stored_bytes) the last snapshot took, or else `least_density`.
+    /// How many times the [estimate](Self::stored_bytes) the last snapshot took, or else is taken to.
     density: f64,
-    /// What makes the state full at its limit, however well it compresses.
+    /// What makes the tuples fill the state at its limit, however well they compress.
+    /// Reasons need only fit in a block, so a lower limit leaves them their room.
     least_density: f64,
     /// The estimate when the last block closed. What has come since may not compress at all.
     closed_bytes: usize,
@@ -54,7 +55,7 @@ impl Room {
             memory,
             block,
             reasons,
-            density,
+            density: density.min(1.0),
             least_density,
             closed_bytes,
             beliefs: 0,
@@ -87,7 +88,8 @@ impl Room {
         let new = self.stored_bytes(engine).saturating_sub(self.closed_bytes);
         let old = self.stored_bytes(engine) - new;
         let packed = old as f64 * self.density + new as f64 * self.density.max(1.0);
-        let stored = packed / (self.block / 5 * 4) as f64;
+        let limited = engine.stored_bytes() as f64 * self.least_density;
+        let stored = packed.max(limited) / (self.block / 5 * 4) as f64;
         let memory = engine.weight() + self.reasons.bytes() + self.retraction_bytes(engine);
         stored.max(memory as f64 / self.memory as f64)
     }
@@ -143,7 +145,8 @@ impl Room {
     /// A snapshot took `packed` bytes, when it was estimated at `stored`.
     pub fn measure(&mut self, packed: usize, stored: usize) {
         let ratio = packed as f64 / stored.max(1) as f64;
-        self.density = self.least_density.max(if packed > self.block / 16 { ratio } else { 0.0 });
+        let measured = if packed > self.block / 16 { ratio } else { 0.0 };
+        self.density = self.least_density.min(1.0).max(measured);
     }
 }
 

@@ -92,6 +92,17 @@ fn a_mistake_in_a_tuple_has_a_place_and_a_fix() {
 }
 
 #[test]
+fn a_drop_names_all_of_its_values_or_none() {
+    let network = Network::new("input lease(name: text -> holder: text, until: int).", 1);
+    let dropped = |text| network.program.parse_dropped(text, &network.roster);
+    for some in ["lease(db, bob)", "lease(db, bob, _)", "lease(db, _, 1)"] {
+        assert!(dropped(some).unwrap_err().to_string().contains("needs a value"), "{some}");
+    }
+    assert_eq!(dropped("lease(db, _, _)").unwrap(), dropped("lease(db)").unwrap());
+    assert_ne!(dropped("lease(db, bob, 1)").unwrap(), dropped("lease(db)").unwrap());
+}
+
+#[test]
 fn only_one_column_may_be_an_address() {
     let network = Network::new("input acl(from: prefix, to: prefix).", 1);
     let refused = network.program.parse_pattern("acl(10.1.1.1, 10.2.2.2)", &network.roster);

@@ -144,6 +144,24 @@ fn new_inputs_with_long_reasons_fill_the_state() {
 }
 
 #[test]
+fn a_lowered_limit_bounds_the_tuples_and_not_their_reasons() {
+    let mut wire = small(2);
+    wire.state_limit = Some(BLOCK_BYTES / 16);
+    shrink_blocks(&mut wire, 1);
+    let slots = |numbers: Range<u64>| numbers.map(|n| format!("slot({n})"));
+    let author = Some(Author { who: "ops".into(), why: text(0) });
+    wire.try_write(1, slots(0..500), true, author).unwrap();
+    wire.run(1_000);
+    wire.restart(1);
+    assert!(wire.holds(1, "slot(499)") && wire.ends[1].recorder.scribe.fullness() < 0.5);
+    for first in (500..20_000).step_by(500) {
+        wire.write(1, slots(first..first + 500), true);
+        wire.run(100);
+    }
+    assert!(!wire.holds(1, "slot(19999)"));
+}
+
+#[test]
 fn new_values_with_long_reasons_are_refused_before_the_snapshot_outgrows_a_block() {
     let (mut wire, numbers) = (small(2), || (0..3_000).step_by(50));
     let give = |wire: &mut Wire, first: u64, value: &str, author| {
