@@ -6,6 +6,6 @@
 
 **Cause.** A leaver's window ends at its exclusion, which is right for the fleet. A question that named the node took the same path.
 
-**Fix.** If the named node is not in the fleet at the window's end, and its log ends earlier, that is a gap.
+**Fix.** If the named node is not in the fleet at the window's end, and its log ends earlier, that is a gap. The first fix gave it for a retired node too, which a test in `departures.rs` refused. It now takes a quarantine.
 
-**Test.** `what_a_node_seals_after_its_readmission_changes_no_answer_about_its_quarantine` now asks about that node too. **Cost.** A window before the node was added is a gap as well.
+**Test.** `what_a_node_seals_after_its_readmission_changes_no_answer_about_its_quarantine` now asks about that node too. **Cost.** For a node that was ever quarantined, a window before it was added or after it was retired is a gap as well.

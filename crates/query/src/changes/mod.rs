@@ -21,7 +21,7 @@ use inquest_check::{
 };
 use inquest_find::{Counted, Counts, KeyCount};
 use inquest_log::Key;
-use inquest_roster::{NodeId, Time};
+use inquest_roster::{NodeId, Roster, Standing, Time};
 use inquest_rules::{Kind, Observed, Pattern};
 use itertools::Itertools;
 use jiff::Zoned;
@@ -255,8 +255,12 @@ async fn members(
         answer.nodes.iter().filter_map(|name| question.asked_node(&cluster, name)).collect();
     let leavers: Leavers = answer.leavers.into_iter().collect();
     let mut gaps = question.gaps(&cluster, answer.missing);
-    // The fleet goes on without a node that is out. A question about that node does not.
-    if let Some(node) = question.node {
+    // The fleet goes on without a quarantined node, which may log more. A question about that node does not.
+    let is_barred = |node, roster: &Roster| {
+        roster.member(node).is_some_and(|it| it.standing == Standing::Quarantined)
+    };
+    let was_barred = |&node: &NodeId| cluster.rosters().versions().any(|it| is_barred(node, it));
+    if let Some(node) = question.node.filter(was_barred) {
         let reason = match leavers.get(&node) {
             Some(end) if *end < scope.to => {
                 Some(format!("the roster excludes it, and its log ends at {end}"))

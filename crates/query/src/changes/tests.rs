@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use inquest_check::answer::Change;
 use inquest_check::{Answer, ChangeKind};
 use inquest_net::Lead;
-use inquest_roster::{Member, Roster, Rosters, SecretKey, Standing, Timing};
+use inquest_roster::{Member, Rosters, SecretKey, Timing};
 
 use super::*;
 use inquest_find::KEYS_PER_TABLE;
