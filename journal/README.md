@@ -26,15 +26,16 @@ These are the main ones. The other entries in `decisions/` refine them, or were 
 **Copies and recovery**
 
 - Three witnesses [pull copies, newest block first](decisions/copies-are-pulled-newest-first.md), and [replay each block](decisions/witness-replay.md). All three may lie, so [a node drawn at random](decisions/drawn-replays.md) replays too.
-- Spare witnesses have [a budget](decisions/spare-budget.md), so that overload does not multiply the copies.
+- Spare witnesses have [a budget](decisions/spare-budget.md), so that overload does not multiply the copies, and take one only [if they have room](decisions/room-for-copies.md).
 - A write is [confirmed only at its seal](decisions/confirming-at-the-seal.md), and a node [never gives up data on a timer](decisions/never-give-up-on-a-timer.md).
 - Nothing guesses what a restore has lost. [The operator marks a restored disk](decisions/marked-disks.md), [only an operator recovers](decisions/only-an-operator-recovers.md), and [no date decides between two writes](decisions/no-date-chooses-a-value.md).
+- Late writes come back [in one pass](decisions/late-writes-in-one-pass.md), and a recovery gives up only [what the archive certainly lacks](decisions/what-the-archive-lacks.md).
 
 **The seal**
 
 - A committee [agrees by Tendermint](decisions/seal-votes.md) on [one table of all heads](decisions/seal-protocol.md), and on [the time](decisions/cluster-time.md).
 - The notaries keep [one log of the fleet's notes](decisions/one-log-of-the-fleets-notes.md), so a question [reads only its own topics](decisions/reading-the-fleets-notes.md).
-- When [every leader is slow](decisions/slow-leaders.md), timeouts grow and the traffic to the leader thins out.
+- When [every leader is slow](decisions/slow-leaders.md), timeouts grow and the traffic to the leader thins out. [After a stall](decisions/seals-after-a-stall.md), a seal gets time for its backlog.
 - The seal records [which nodes are cut off](decisions/cut-offs.md), so a dead node is a gap only where an answer needs it.
 - Askers [read losses from the roster and the seal](decisions/askers-read-losses-from-the-seal.md), where nobody can leave one out.
 - [A roster change moves few copies and seats](decisions/a-roster-change-moves-little.md).
@@ -44,11 +45,12 @@ These are the main ones. The other entries in `decisions/` refine them, or were 
 - There is one kind of proof: [the pages that a reader touched](decisions/proofs-are-pages.md). Evidence is [a claim with its pages](decisions/claims.md).
 - A search only drafts an answer. [A kernel checks it](decisions/a-kernel-that-checks-drafts.md), in [a crate of its own](decisions/five-crates-for-the-checker.md). An earlier release's answer is such a draft, and [its causes are tested](decisions/testing-the-causes-of-older-answers.md).
 - There is [one rule for "verified"](decisions/one-rule.md), with no shortcuts, and [no status without its check](decisions/no-status-without-its-check.md). What a node received is [compared with its senders' logs](decisions/confrontation.md).
+- An answer's [gaps and faults only grow](decisions/gaps-and-faults-only-grow.md), and only the kernel calls it complete.
 
 **Causes**
 
 - `why` explains [a burst](decisions/bursts.md) or [a window](decisions/causes-of-a-window.md) of changes, since the last change says little. It [folds the dead paths](decisions/folding-the-hunt.md) that routers try after a withdrawal.
-- [Each cause is tested](decisions/testing-each-cause.md) by running the rules without it, and a `why-not` [runs a cure](decisions/why-not-tests-its-causes.md). At a deadline, the cause is [what failed to happen](decisions/naming-what-failed-to-happen.md).
+- [Each cause is tested](decisions/testing-each-cause.md) by running the rules without it, and a `why-not` [runs a cure](decisions/why-not-tests-its-causes.md). At a deadline, the cause is [what failed to happen](decisions/naming-what-failed-to-happen.md), and [a guess about clocks only adds causes](decisions/a-guess-about-clocks-only-adds-causes.md).
 - Those [trials run on the whole fleet's inputs](decisions/trials-on-inputs.md), and [the logs overrule them](decisions/logs-overrule-the-notes.md). In a large fleet a `why-not` [reads one path](decisions/why-not-along-one-path.md).
 - Other software is [observed and explained afterwards](decisions/observed-tables.md), routers by [a passive tap](decisions/a-passive-tap.md). An observation's trigger is [chosen by undoing it](decisions/observed-triggers-by-undoing.md).
 

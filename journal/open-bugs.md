@@ -8,8 +8,8 @@
 
 | seeds | what breaks |
 |---|---|
-| [The independent check](runs/promise-checks.md#before-060), 14456899, act `stories-small`, at `e1c72171` | **A regression of P25, since `1f91e83b`.** `follow_senders` in `absences/messages.rs` leaves out the reset of a sender that the answer does without. A partial answer from before the cut-off has verified that reset. To show it always brings gaps back at the dead node, and fails two tests in `cut_offs`. Its check would have to do without that node's unsealed end. |
-| The same, act `crashes` | A `why` took 88 s and 27 trips, and stayed partial for one log. Its owner was on an old disk, and its three witnesses were paused for only the first 6 s of that time. The machine was busy. Untraced. |
+| `tools/cases/return_takes_back_a_verified_reset.py`, in about half of its runs | **What is left of a break of P25.** A partial `why-not` verifies the reset of a dead peer that is cut off. Once that peer is back, the complete answer does without it, and lacks the reset. |
+| [The independent check](runs/promise-checks.md#before-060), 14456899, act `crashes`, at `e1c72171` | A `why` took 88 s and 27 trips, and stayed partial for one log. Its owner was on an old disk, and its three witnesses were paused for only the first 6 s of that time. The machine was busy. Untraced. |
 | `lab up --nodes 2400 --rate 20000 --liars 5`, 5802402, at `fa323597` on 160 machines | `COPIES` listed up to 1,568 logs, and 535 after five minutes. Untraced. The correct nodes that were cut off in that run were [hubs that fell behind](decisions/a-hub-that-falls-behind.md). |
 | The same at `--rate 100`, 5802401, at `3dc6810a` on 36 machines | The fleet recorded over 1,200 events a node a second with every core busy, and went on so for four minutes after `lab rate 0`. Links kept resetting, and the horizon was up to 60 s behind. [Traced in part](decisions/a-hub-that-falls-behind.md#wrong-guesses), and not run again. |
 | `lab up --nodes 2400 --rate 1000 --liars 5`, 6004001, on 500 machines of one core; 6004003 at `--rate 200 --tick-ms 500` | [Sealing collapses at the first rate](runs/a-thousand-machines.md), which was not run again with the last two changes. At the second the horizon passes 10 s now and then. Neither benchmark finished planting there, which is untraced beyond the long ticks. |
@@ -43,13 +43,29 @@
 | `observed::sweep` 57700020 | `why --from` of a copy that a pause had frozen omits the quota that stopped a later value upstream. It marks another cause. Untraced. |
 | `rr` and `observed::sweep`: [24 seeds of the last large sweep](runs/a-second-hundred-thousand-questions.md) | **Wrong answers that are not marked:** bystanders, and omitted causes and waits. Most are untraced. |
 | `why-not` about a route that a paused node has yet to take, staged on six nodes | The cause, the message that waits for that node, is true and tested. Its cure also reconnects the next hop, and that reset has no vertex. |
+| `rr` 15760000300, 57061000197, 57062000192, 5761000336, 57064000240, 57073000131; `rr16` with `INQUEST_VERBS=why,why-not,gone` 10273000003, 10273000036, 10273000098, 10273000171 | **Wrong answers that are not marked,** after [the closing pass](decisions/a-closing-pass-for-why-not.md). The last four are new, and fail on 0.6.0 too. |
+| `come_back` in `seal/tests/stalls.rs`, with 2,400 nodes, 40 MB/s and a pause of 24 s | [Not back after 90 s](decisions/seals-after-a-stall.md), on a build before the notes came in turns. Not run again. |
+| The copies' tests with 10% of messages lost | A witness of a busy log [lacks its gaps for over 30 s](bugs/one-full-disk-filled-all.md) on 2 to 5 of 96 seeds, on 0.6.0 too. |
+| `the_benchmark_of_lies…` in `inquest::lies`, 2288916978 | It failed once at idle priority, with eight times more work than cores. Untraced. |
+
+## From the tests of 0.7.0
+
+[Those tests](runs/tests-of-the-first-fixes-for-0.7.0.md) list their leads, with seeds. These were read or seen beside the fixes:
+
+- A change of any rule, or a node's own readmission, evaluates every key in one step. A node that is readmitted to a false index is named for `lost_data`, although no write is gone.
+- `why` of a key that came and went in the burst in which the clock got its first value names the renewal, and not the tick. Behind over 64 rivals in a queue, `why-not` names none.
+  The orders in which a cure is tried delay nodes, and not single links.
+- Late writes: answers have their gap only once the first write is back. A keeper that trickles blocks holds the owner at 503 until another gives the branch.
+- A confederation's exports can be `UNEXPLAINED`. The spool of a tap of 0.6.0 has not been read by the new one.
+- Only the searches for versions were made to [say when they are cut](bugs/a-cut-read-passed-for-a-whole-one.md). The other caps have not been gone through.
+- The page: "Why?" on a flapping row explains only the last change, and offers no next question. After a quarantine, "What did it cause?" says that results still rest on a false step.
+  "Where else did it change?" counts a minute each way, and fails for a tuple with a value. A job's question fills in a node for the next one, a window's subtitle can count one change, and a job that is gone is green.
 
 ## From a trial of the manual
 
 [That trial](runs/a-trial-of-the-manual.md) saw these on a build of 0.6.0 from before `fc73c0a0`. None has a test.
 
 - `why-not` can give a far-fetched cure. Under the run's rules, only `dns1` had `serves(dns, 10)`, and `lb2` had no inputs. `why-not lb2 dns` named three inputs that would make `lb1` a server, and had no other cure. `balancer(lb2)` at `dns1` and `backend(dns1)` at `lb2` would do.
-- With only `LOST` nodes, `status` ends with "`inquest faults` says what was false", and nodes log "proven fault".
 - With FRR 8.4.4, a neighbor's `shutdown` 11 s after a `network` edit was a `GUESS`, with both edits as untested causes. With no other edit for 25 s, it was tested.
 - `lab lie` has no kind that ends a lie, so a rebuilt lab node lies again under its new key.
 
@@ -61,8 +77,6 @@
   The cure is probably one more pass of `add_dependents_at`, at the window's end. It would read every heartbeat since the change, and was not tried.
 - **`why-late` has no wait for a tuple that comes back,** if the held step shares no value with its key: `up(shop)` needs `tls(db)`, whose new certificate waited 9 s for `trusted(ca2)`.
 - `why-late` counts all of a blocker's time, also that before the asked job was submitted: a backup in the only slot, or a lease that ran out.
-- `why-not` of a place in a queue, behind two others, names the asker's own ticket and neither of them. Its cure is a better ticket.
-- `why-not` of a service with an expired certificate offers to drop the dependency as its only cure. After a renewal it still says that the old one "ran out with no renewal".
 - On observed tables, `why-not` names a block and not a ground that is missing too. Where `not broken(Rev)` bars a pushed revision, it names `broken` and not the push.
 
 ## Read or seen once, and not attempted
@@ -74,7 +88,7 @@
 - The [kernel](decisions/a-kernel-that-checks-drafts.md) runs no trials, so a draft can link a bystander of the same prefix or job, which then stays untested. The lists of observed tables are still the search's.
   Its boundary is module privacy and not a crate, the files that implement `Prover` have about 5,900 lines.
 - Older saved answers: four true ones of 0.4.0 are `REVISED` offline. `crates/check/tests/lies/older/refused.txt` lists them.
-  The notes on an older answer's absences, sends, resets and effects are its saver's word. The 24 of `unrefuted.txt` omit a cause, or have one that is marked.
+  An edited older file can still invent `OLDER`, `OWNWORD` and `LEAD` lines. Those of `unrefuted.txt` omit a cause, or have one that is marked.
 - The notaries' log of notes: on 2,400 overloaded nodes, several notaries still lacked a volume after five minutes, although no question had a gap. [One cause](decisions/one-log-of-the-fleets-notes.md#wrong-guesses) is mended, and the next run logged no such warning. Volumes are fetched on the auditor's thread, which yields to all others.
   Liars that withhold their notes make each routing question read their logs. Day 29 was never written, so its cost and the disk for 30 days are extrapolated.
   At 10,000 simulated nodes [the horizon is 8.5 s behind](decisions/seal-cost.md#10000-nodes). A former guest could wait for a seal for good, and no test covers that fix.
@@ -91,10 +105,10 @@
 - Availability: a lying keeper holds up a restored node. The horizon was 20 s behind after all notaries were restored.
   A check of a time that may be real or the cluster's takes a refusal for ambiguity. Twice, a paused node of 0.4.0 stopped answering during an upgrade.
 - Feeds: `why` of 1,200 quick observed changes takes 10 s. nginx's default limit of 1 MB breaks the page's export of a large answer.
-- Recovery: damage in the middle of a notary's journal passes for a torn write, so that disk goes back unmarked.
+- Recovery: after a power loss, damage to a notary's journal can still pass for a torn write. [Restores that no disk shows](decisions/restores-that-no-disk-shows.md) are argued, with no code tried.
   The horizon lagged by 11 and 21 s in the act `old-notaries`, with seeds 2016341 and 2016542, which held when run again.
 - Dask and feeds: `why-not` of a task whose input was cancelled ends at its own release, and one that waits for a task in `no-worker` ends at that wait. `why-late` does not name a task that had the worker's only thread.
-  A `Feed` with the default `renews` vouches for a subscription that died silently, and for a hung poller whose rows had changed at each poll. A table that it has yet to give counts as empty inside rules, and wholly if the feed began with `observe`.
+  A `Feed` that only observes, with the default `renews`, vouches for a subscription that died silently. A table that a feed has yet to give counts as empty inside rules.
   A restart of the node forgets the times of changes that no lease has covered yet, so a later one of the same key can still go back.
 - `why-not`: the inputs of an excluded node are never tested. Where two cures each need two values that never stood, the inputs of only one may be named.
   The judge checks only the cures of questions about addresses, or beside resets or changes of rules, and not whether a cause is left out.
@@ -139,9 +153,11 @@
 ## The archive
 
 - It takes 16.1 bytes an event on 2,400 nodes, against a goal of 14. See [the two forms](decisions/an-archive-of-whole-blocks.md). It has [run under faults](runs/the-archive-under-faults.md) on 12 nodes, but not in the simulator or against Amazon's S3.
-- Notaries do not wait for a store that is down. An undeclared restore then seals a second history until the store is back, and the archived files of the first are not taken back.
-- Two lying witnesses can say that they have read the archive, so that `recover` goes on before the third has. A fleet of one node has no witness to read it.
-- After `accept-loss` of a hole, a keeper that turns up more than `--hot` later gives nothing back.
+- Notaries on disks that were restored without a mark [do not wait for a store that is down](decisions/what-the-archive-lacks.md), and seal a second history until it is back.
+- Two lying witnesses can hold `recover` for ten minutes. No test has two. A liar with over 65,536 catalog folders in one log makes it exit 1.
+- A plain copy to another bucket loses the checked versions, and `HTTPS_PROXY` is ignored. The policy's conditions were run against SeaweedFS only, and only to show that nodes pass them.
+- The simulator's sequences have no archive: a file has 4,096 blocks, and the archivist sleeps and draws unseeded numbers.
+- After `accept-loss` of a hole, a keeper that turns up more than `--hot` later gives nothing back, unless it has the log up to the loss.
+  On 7 nodes, the first file of a log with an accepted hole was still on some disk after 200 s. That may have been the script's mistake.
 - A spare that is released just before its keepers archive a file keeps its copy until that expires.
-- The printed policy does not forbid an upload under an encryption key of the liar's own, which it could withdraw later. Read, and not tried.
 - The fleet's notes do not go there.

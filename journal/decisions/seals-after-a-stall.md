@@ -26,6 +26,7 @@ These runs ended 8 s after the horizon was back, and notes came at 1 MB/s. The l
 5. **About twelve notaries pass a complaint on at once,** and the rest after the next seal. It made no difference in these runs, which have few complaints. It cuts the messages for one from 397 to 12.
 
 With 2,400 nodes at 40 MB/s and a pause of 45 s, the test fleet was back after 6.3 s, and the later seals passed by up to 30 nodes. That run had notes at 1 MB/s too, and ended before most had come.
+**With a pause of 24 s the same build was not back after 90 s.** Its seals came 1 to 12 s apart while the notes filled the links, and 57 GB were sent. That build had the notes at a fixed rate, which is the second wrong guess below. The run takes an hour, and was not repeated with the notes in turns.
 
 ## Wrong guesses
 
@@ -39,7 +40,7 @@ A bound on a seal's bytes leaves nodes out, and the next seal's horizon then pas
 
 ## What is left
 
-- None of this has been run on real machines.
+- None of this has been run on real machines, and the final code has not been run on 2,400 simulated nodes.
 - A cold start of 2,400 nodes still has a seal that passes 1,528 by.
 - There are now five allowances for one timeout. The backlog's could replace `Patience` if it did not shrink with the fleet.
 - Changes still cross 40 links in turn. Pieces through all notaries would make that two.
