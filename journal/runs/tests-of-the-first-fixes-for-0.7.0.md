@@ -1,0 +1,42 @@
+# Tests of 0.6.0, and of the first fixes for 0.7.0
+
+Each tester was a model that had not written the code, with the brief, the promises and the known bugs. All ran real processes on one machine of 32 cores, which was often four times oversubscribed.
+A find repeats, and passes without its trigger. Each has an entry in [bugs/](../bugs), or is a [known issue](../../docs/known-issues.md).
+
+## Of 0.6.0
+
+| part | what held | finds |
+|---|---|---|
+| The core under faults, with a record checked against the promises. Seeds 101 to 108, 201 to 206, 301, 302 | 13,565 confirmed writes and 23,406 answers | 3: a forged route verified at a node that was down, and two about clocks |
+| The operator's tools. Seeds 9101 to 9702 | 17,797 confirmed writes | 6: four of `accept-loss`, a rebuilt node called a liar, and a roster change that stopped a node |
+| Clients and feeds | 45,017 confirmed writes | 13, most of them feeds that vouched for what they had not seen |
+
+All are fixed, but for [a choice that `accept-loss` takes](../bugs/an-accepted-loss-takes-a-standing-choice.md).
+
+## Of the fixes
+
+| fixes | what held | finds |
+|---|---|---|
+| Late writes, copies, cut reads, the tap's session | | 4 regressions, all fixed. FRR's start-up timers, which 0.6.0 uses up too, are open. |
+| Forged offers, saved answers, cut-offs, cures | 56 questions behind a liar named it. No complete one of about 6,600 answers changed through deaths and cuts. 61 cures worked. | 4 regressions: one forged older file passed `check`, two kinds of true ones did not, and a missed slot named an early tick. A break of P25 is left from 0.6.0. |
+| The archive, damaged votes, readmission, sealing after a stall | 99 kills of all nodes lost none of 2,091 writes. No honest machine was called a liar in 43 readmissions. Eight stalls on 20 or 30 nodes never said `RECOVER`. | 2 regressions and a partial `drop`, all fixed. Inputs that `accept-loss --without-archive` gives up do not return. |
+
+The three fixes of the last row have had no tester of their own. Most new tests were not run with their fixes taken out, although each case failed before its fix.
+
+## Changed tests
+
+A second reader found `withheld`, `older`, `seals` and `slow_tests` stricter, and `files`, `notes/filed`, `renewals`, `deadlines` and `changes` rightly changed.
+`cures/fleets.rs` and `reruns.rs` now allow a gap at a dead node until it is cut off, [by design](../decisions/gaps-and-faults-only-grow.md).
+The judges of clocks in `remedies.rs` and `overdue.rs` were [loosened](../bugs/a-guess-about-clocks-was-called-tested.md), and `older/unrefuted.txt` gained two lines and lost one. The answers in `examples.txt` and `seeds.txt` were recorded anew, and not verified by that reader.
+
+## Leads
+
+None of these repeated, or there was no time to try.
+
+- **The core, on 0.6.0.** A starved `why` lacked three leads (seed 91170301 of the check of the promises). A verified cause became an unverified lead (202, 203). Gaps said `retry` after an absence longer than the retention.
+  Behind a `stale-belief` liar, `why` named a write from after the asked node died. With all nodes down, a question exits 1 and not 5.
+- **The operator's tools, on 0.6.0.** A node sealed nothing for 150 s, with no `WAITING` (9702). `COPIES` stayed (9701). A retirement was held up for 48 s (9511). `roster apply` refuses to double a fleet exactly.
+- **Clients, on 0.6.0.** Watchers got removals of messages that were absent. `replace` cannot shrink a full node. A forked `Node`, large ADD-PATH ids and BIRD's static next hops were not tried.
+- **Copies.** A third copy that was shed was not replaced in 60 s. Spares that decline keep partial copies. Late writes filled a state to 150%.
+- **Answers.** In a partition (seed 7), a complete answer lacked absences that a partial one had. In a fleet of over 16, `why-not` blames correct links when a liar just off the path drops messages.
+  After a `drop-acked` liar is readmitted, `get` about now still exits 4.
