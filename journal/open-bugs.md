@@ -56,7 +56,9 @@
 - `why` of a key that came and went in the burst in which the clock got its first value names the renewal, and not the tick. Behind over 64 rivals in a queue, `why-not` names none.
   The orders in which a cure is tried delay nodes, and not single links.
 - Late writes: answers have their gap only once the first write is back. A keeper that trickles blocks holds the owner at 503 until another gives the branch.
-- A confederation's exports can be `UNEXPLAINED`. The spool of a tap of 0.6.0 has not been read by the new one.
+- **A regression:** a confederation's exports are `UNEXPLAINED`, [since its members are in the path](bugs/tap-misread-messages.md). The fix stays, since the old bug was an unmarked wrong answer.
+  A rule that takes any suffix of the best path would link the wrong version in plain networks, so the tap must first log that it is in a confederation.
+- The spool of a tap of 0.6.0 has not been read by the new one.
 - Only the searches for versions were made to [say when they are cut](bugs/a-cut-read-passed-for-a-whole-one.md). The other caps have not been gone through.
 - The page: "Why?" on a flapping row explains only the last change, and offers no next question. After a quarantine, "What did it cause?" says that results still rest on a false step.
   "Where else did it change?" counts a minute each way, and fails for a tuple with a value. A job's question fills in a node for the next one, a window's subtitle can count one change, and a job that is gone is green.
