@@ -8,7 +8,6 @@
 
 | seeds | what breaks |
 |---|---|
-| `tools/cases/return_takes_back_a_verified_reset.py`, in about half of its runs | **What is left of a break of P25.** A partial `why-not` verifies the reset of a dead peer that is cut off. Once that peer is back, the complete answer does without it, and lacks the reset. |
 | [The independent check](runs/promise-checks.md#before-060), 14456899, act `crashes`, at `e1c72171` | A `why` took 88 s and 27 trips, and stayed partial for one log. Its owner was on an old disk, and its three witnesses were paused for only the first 6 s of that time. The machine was busy. Untraced. |
 | `lab up --nodes 2400 --rate 20000 --liars 5`, 5802402, at `fa323597` on 160 machines | `COPIES` listed up to 1,568 logs, and 535 after five minutes. Untraced. The correct nodes that were cut off in that run were [hubs that fell behind](decisions/a-hub-that-falls-behind.md). |
 | The same at `--rate 100`, 5802401, at `3dc6810a` on 36 machines | The fleet recorded over 1,200 events a node a second with every core busy, and went on so for four minutes after `lab rate 0`. Links kept resetting, and the horizon was up to 60 s behind. [Traced in part](decisions/a-hub-that-falls-behind.md#wrong-guesses), and not run again. |

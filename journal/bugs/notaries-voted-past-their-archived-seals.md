@@ -14,5 +14,6 @@ Each notary also replaced its object every fourth seal in a fleet of four, which
 **Cost.** A new cluster whose roster names an archive starts only once that answers. With under eight notaries, the archived seal can be up to eight seals old, divided by their number.
 
 **A regression of the fix.** A test of it flipped one bit of an archived seal's roster version. That notary never voted again, and never replaced the object. A liar could leave such an object for the machine that replaces it.
-A seal under an unknown version now holds a notary only if a node that is active in the known roster has signed it. `a_damaged_archived_seal_that_names_a_later_roster_is_replaced` shows it.
-Two cases are left. A liar that is still active can sign such an object for one that is being thrown out, and the operator must then delete it. A true seal holds nobody if all of its signers have keys that the old roster lacks.
+A seal that only leads to an unknown version is now checked under its own, so no single damaged field holds a notary. `a_damaged_archived_seal_that_names_a_later_roster_is_replaced` shows it.
+A first try asked for one signature by a known key. That let true seals pass unheeded, since a signature covers the fingerprint of its version, which an old roster lacks.
+So the liar's object is left: one with both versions ahead holds its successor until the operator deletes it.

@@ -15,3 +15,6 @@ A volume counts as lost once every other notary has been asked and a quorum lack
 
 **Cost.** A new notary is ready only once it has copied the notes, at up to 16 MB/s. While a volume is lost, each start asks all notaries in turn, and waits 2 s for each silent one.
 Two new messages, which 0.6.0 drops. Its notaries name no earlier volume.
+
+**A regression of the fix.** A test of it started one notary 100 s before the others, where all lacked one file. That notary stayed at 503 for 226 s after the rest were ready: it had slowed to one try a minute while nobody could answer.
+It now tries each second until a quorum has denied the file. `tries_slow_down_only_once_a_quorum_has_denied_the_volume` shows it. With hundreds of notaries, such an early start still costs minutes.

@@ -18,7 +18,7 @@ All are fixed, but for [a choice that `accept-loss` takes](../bugs/an-accepted-l
 | fixes | what held | finds |
 |---|---|---|
 | Late writes, copies, cut reads, the tap's session | | 4 regressions, all fixed. FRR's start-up timers, which 0.6.0 uses up too, are open. |
-| Forged offers, saved answers, cut-offs, cures | 56 questions behind a liar named it. No complete one of about 6,600 answers changed through deaths and cuts. 61 cures worked. | 4 regressions: one forged older file passed `check`, two kinds of true ones did not, and a missed slot named an early tick. A break of P25 is left from 0.6.0. |
+| Forged offers, saved answers, cut-offs, cures | 56 questions behind a liar named it. No complete one of about 6,600 answers changed through deaths and cuts. 61 cures worked. | 4 regressions: one forged older file passed `check`, two kinds of true ones did not, and a missed slot named an early tick. A break of P25 was left from 0.6.0. All five are fixed. |
 | The archive, damaged votes, readmission, sealing after a stall | 99 kills of all nodes lost none of 2,091 writes. No honest machine was called a liar in 43 readmissions. Eight stalls on 20 or 30 nodes never said `RECOVER`. | 2 regressions and a partial `drop`, all fixed. Inputs that `accept-loss --without-archive` gives up do not return. |
 
 The three fixes of the last row have had no tester of their own. Most new tests were not run with their fixes taken out, although each case failed before its fix.

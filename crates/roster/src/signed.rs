@@ -41,13 +41,6 @@ impl<T: Statement> Signed<T> {
         keys.into_iter().any(|key| self.is_by(key, rosters))
     }
 
-    /// Whether it is signed with the key that an active node has now, under whichever version.
-    pub fn is_by_active_key(&self, rosters: &Rosters) -> bool {
-        let latest = rosters.latest();
-        let active = latest.member(self.signer).filter(|_| latest.is_active(self.signer));
-        active.is_some_and(|member| self.is_by(member.key, rosters))
-    }
-
     /// The same as [`Self::verify`] on each, but quicker.
     pub fn verify_all(
         all: impl IntoIterator<Item = impl Borrow<Self>>,

@@ -37,7 +37,9 @@ impl Lacking {
         let quick = QUICK_TRIES + notaries as u32;
         self.tries = self.tries.saturating_add(1);
         let pause_ms = (1_u64 << self.tries.saturating_sub(quick).min(20)) * REPLY_MS / 2;
-        self.due = now.plus_ms(if self.tries < quick { 0 } else { pause_ms.min(MAX_PAUSE_MS) });
+        // Until a quorum has denied it, the notary is not ready.
+        let longest_ms = if self.is_passed { MAX_PAUSE_MS } else { REPLY_MS / 2 };
+        self.due = now.plus_ms(if self.tries < quick { 0 } else { pause_ms.min(longest_ms) });
         self.tries > QUICK_TRIES / 2
     }
 
@@ -66,5 +68,20 @@ impl Lacking {
         let named = self.denials.iter().filter(|it| duties.is_notary(*it.0));
         let counts = named.filter_map(|it| *it.1).sorted().dedup_with_count();
         counts.filter(|it| it.0 > duties.max_liars()).map(|it| it.1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tries_slow_down_only_once_a_quorum_has_denied_the_volume() {
+        let (mut lacking, now) = (Lacking::new(Time(1)), Time(0));
+        (0..100).for_each(|_| _ = lacking.try_again(now, 7));
+        assert!(lacking.due <= now.plus_ms(REPLY_MS));
+        lacking.is_passed = true;
+        lacking.try_again(now, 7);
+        assert_eq!(lacking.due, now.plus_ms(MAX_PAUSE_MS));
     }
 }

@@ -3,12 +3,13 @@
 //! | it has | the notary |
 //! |---|---|
 //! | a seal | knows as much as if its disk had that |
-//! | a seal under a later roster, which an active node has signed | does not vote until that roster comes, or an era |
+//! | a seal under a later roster | does not vote until that roster comes, or an era |
 //! | not answered | founds no cluster, but votes from a disk with no mark: a store that is down must not stop a fleet |
 
 use std::sync::Arc;
 
 use inquest_check::seal::Excerpt;
+use inquest_check::seal::Uncertified::UnknownVersion;
 use inquest_roster::{Rosters, Time};
 
 use super::Notary;
@@ -29,8 +30,9 @@ impl Archived {
         match found {
             Some(seal) if seal.header.next_roster_version > rosters.latest().version => {
                 let is_overtaken = rosters.era().is_some_and(|it| it.1.time > seal.header.time);
-                let is_signed = seal.certificate.has_active_signer(&seal.header, rosters);
-                if is_signed && !is_overtaken { Self::Ahead(seal) } else { Self::Checked(None) }
+                // Nothing can check a signature under an unknown version.
+                let is_sound = matches!(seal.verify(rosters), Ok(()) | Err(UnknownVersion(_)));
+                if is_sound && !is_overtaken { Self::Ahead(seal) } else { Self::Checked(None) }
             }
             found => Self::Checked(
                 found.filter(|it| it.has_correct_signer(rosters) && it.verify(rosters).is_ok()),

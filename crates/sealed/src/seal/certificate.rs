@@ -83,27 +83,17 @@ impl Certificate {
         if !distinct || !self.signers().all(|signer| duties.is_notary(signer)) {
             return Err(Uncertified::Signers);
         }
-        let votes = self.votes(header, phase);
-        let by_listed_key = votes.clone().filter(|vote| !vote.is_by_later_key(rosters));
-        Signed::verify_all(votes, rosters)
-            .or_else(|_| Signed::verify_all(by_listed_key, rosters))
-            .map_err(|_| Uncertified::Signature)
-    }
-
-    /// Whether an active node has signed it. That much shows of a seal under an unknown version.
-    pub fn has_active_signer(&self, header: &Header, rosters: &Rosters) -> bool {
-        self.votes(header, Phase::Precommit).any(|vote| vote.is_by_active_key(rosters))
-    }
-
-    fn votes(&self, header: &Header, phase: Phase) -> impl Iterator<Item = Signed<Vote>> + Clone {
         let body = Vote { height: header.height, round: self.round, phase, header: header.hash() };
-        let roster_version = header.roster_version;
-        self.signatures.iter().map(move |&(signer, incarnation, signature)| Signed {
+        let votes = self.signatures.iter().map(|&(signer, incarnation, signature)| Signed {
             signer,
             roster_version,
             incarnation,
             body,
             signature,
-        })
+        });
+        let by_listed_key = votes.clone().filter(|vote| !vote.is_by_later_key(rosters));
+        Signed::verify_all(votes, rosters)
+            .or_else(|_| Signed::verify_all(by_listed_key, rosters))
+            .map_err(|_| Uncertified::Signature)
     }
 }
