@@ -152,7 +152,7 @@ impl<'a> Reader<'a> {
         self.note(self.log.block_by_time(time), || Lookup::BlockByTime { time })
     }
 
-    pub fn bounds_by_time(&self, time: Time) -> Read<(Time, Range<Position>)> {
+    pub fn bounds_by_time(&self, time: Time) -> Read<([Time; 2], Range<Position>)> {
         self.note(self.log.bounds_by_time(time), || Lookup::BlockByTime { time })
     }
 

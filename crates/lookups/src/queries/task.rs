@@ -134,12 +134,9 @@ impl Frame {
         if self.scope.lookback_ms < LONG_LOOKBACK_MS || cutoff == Time(0) {
             return Ok(None);
         }
-        let (opened, block) = view.log.bounds_by_time(cutoff)?;
+        let ([opened, closed], block) = view.log.bounds_by_time(cutoff)?;
         // A log's first block counts as opened in 1970. If it closes later still, it has nothing from before the cutoff.
-        let is_before_log = opened == Time(0) && {
-            let later = cutoff.plus_ms(SHORT_BLOCK_MS);
-            later <= view.head.body.closed && view.log.bounds_by_time(later)?.0 == opened
-        };
+        let is_before_log = opened == Time(0) && closed >= cutoff.plus_ms(SHORT_BLOCK_MS);
         Ok((is_before_log || cutoff.ms_since(opened) <= SHORT_BLOCK_MS).then_some(block.start))
     }
 

@@ -181,7 +181,7 @@ impl InSession {
         let known = view.cluster.rosters().versions().filter(|it| it.version <= last);
         let hold_ms = known.map(|it| it.timing.hold_ms).min();
         for (cursor, date) in self.held {
-            let (opened, _) = view.log.bounds_by_time(date)?;
+            let ([opened, _], _) = view.log.bounds_by_time(date)?;
             if cursor.until > end
                 || !view.log.had_reached(cursor.until, date)?
                 || Some(date.ms_since(opened)) > hold_ms
