@@ -43,6 +43,8 @@
 | `rr` and `observed::sweep`: [24 seeds of the last large sweep](runs/a-second-hundred-thousand-questions.md) | **Wrong answers that are not marked:** bystanders, and omitted causes and waits. Most are untraced. |
 | `why-not` about a route that a paused node has yet to take, staged on six nodes | The cause, the message that waits for that node, is true and tested. Its cure also reconnects the next hop, and that reset has no vertex. |
 | `rr` 15760000300, 57061000197, 57062000192, 5761000336, 57064000240, 57073000131; `rr16` with `INQUEST_VERBS=why,why-not,gone` 10273000003, 10273000036, 10273000098, 10273000171 | **Wrong answers that are not marked,** after [the closing pass](decisions/a-closing-pass-for-why-not.md). The last four are new, and fail on 0.6.0 too. |
+| `rr` 10173000104, with `INQUEST_VERBS=why,why-not,why-late,gone` | **A regression.** A clock has stalled for 7 s and a rising beat brings a tuple. The clock is named second, as having run out. |
+| `rr` 10573000172, 10573000006, 10573000154 and 10573000149, with `INQUEST_VERBS=why-not,gone` | The first three list no cure although one exists, since [none may turn a clock back](bugs/a-guess-about-clocks-was-called-tested.md). The last calls unreachable what would not help. |
 | `come_back` in `seal/tests/stalls.rs`, with 2,400 nodes, 40 MB/s and a pause of 24 s | [Not back after 90 s](decisions/seals-after-a-stall.md), on a build before the notes came in turns. Not run again. |
 | The copies' tests with 10% of messages lost | A witness of a busy log [lacks its gaps for over 30 s](bugs/one-full-disk-filled-all.md) on 2 to 5 of 96 seeds, on 0.6.0 too. |
 | `the_benchmark_of_lies…` in `inquest::lies`, 2288916978 | It failed once at idle priority, with eight times more work than cores. Untraced. |
@@ -54,6 +56,7 @@
 - A change of any rule, or a node's own readmission, evaluates every key in one step. A node that is readmitted to a false index is named for `lost_data`, although no write is gone.
 - `why` of a key that came and went in the burst in which the clock got its first value names the renewal, and not the tick. Behind over 64 rivals in a queue, `why-not` names none.
   The orders in which a cure is tried delay nodes, and not single links.
+- `why-not` of a tuple that never stood may name the latest tick, and not the deadline's. A forged value that makes a derived count too low is not traced.
 - Late writes: answers have their gap only once the first write is back. A keeper that trickles blocks holds the owner at 503 until another gives the branch.
 - **A regression:** a confederation's exports are `UNEXPLAINED`, [since its members are in the path](bugs/tap-misread-messages.md). The fix stays, since the old bug was an unmarked wrong answer.
   A rule that takes any suffix of the best path would link the wrong version in plain networks, so the tap must first log that it is in a confederation.

@@ -24,3 +24,6 @@ A closed `Feed` sends no further change, and a `replace` looks for a rival befor
 **Cost.** A `replace` reads the lease once for each 1,024 rows. A tap with a new spool gives its first batch 1.5 s later.
 
 **Left open.** A stamped change without a lease, from a second program, ends no run until that program gives a lease. For two live `Feed`s that is about one line of a `replace` and a reconnection.
+
+**Twins.** A test of these fixes started two feeds of one name in the same millisecond. Their sequences were the same, so neither noticed the other, and a complete `get` had 880 of 6,000 rows. 0.6.0 does the same.
+A feed's first sequence now has 19 random bits. Two feeds still take each other for one if they draw numbers that are only a few batches apart. `test_two_feeds_of_one_millisecond_tell_each_other_apart` shows it.

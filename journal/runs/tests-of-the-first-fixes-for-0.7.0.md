@@ -20,14 +20,17 @@ All are fixed, but for [a choice that `accept-loss` takes](../bugs/an-accepted-l
 | Late writes, copies, cut reads, the tap's session | | 4 regressions, all fixed. FRR's start-up timers, which 0.6.0 uses up too, are open. |
 | Forged offers, saved answers, cut-offs, cures | 56 questions behind a liar named it. No complete one of about 6,600 answers changed through deaths and cuts. 61 cures worked. | 4 regressions: one forged older file passed `check`, two kinds of true ones did not, and a missed slot named an early tick. A break of P25 was left from 0.6.0. All five are fixed. |
 | The archive, damaged votes, readmission, sealing after a stall | 99 kills of all nodes lost none of 2,091 writes. No honest machine was called a liar in 43 readmissions. Eight stalls on 20 or 30 nodes never said `RECOVER`. | 2 regressions and a partial `drop`, all fixed. Inputs that `accept-loss --without-archive` gives up do not return. |
+| Feeds and the tap | 21 refreshes purged nothing wrongly. 438 answers beside outside writes, and 269 beside two taps, had no wrong one. | 3 regressions that are open, each a gap or a marked stop. Two feeds of one millisecond, which is fixed. |
 
-The three fixes of the last row have had no tester of their own. Most new tests were not run with their fixes taken out, although each case failed before its fix.
+The fixes of these finds have had no tester of their own. Most new tests were not run with their fixes taken out, although each case failed before its fix.
 
 ## Changed tests
 
 A second reader found `withheld`, `older`, `seals` and `slow_tests` stricter, and `files`, `notes/filed`, `renewals`, `deadlines` and `changes` rightly changed.
 `cures/fleets.rs` and `reruns.rs` now allow a gap at a dead node until it is cut off, [by design](../decisions/gaps-and-faults-only-grow.md).
-The judges of clocks in `remedies.rs` and `overdue.rs` were [loosened](../bugs/a-guess-about-clocks-was-called-tested.md), and `older/unrefuted.txt` gained two lines and lost one. The answers in `examples.txt` and `seeds.txt` were recorded anew, and not verified by that reader.
+The tap's test of two sessions with one address no longer has the first one outlive the second.
+**Two judges of clocks are [looser than in 0.6.0](../bugs/a-guess-about-clocks-was-called-tested.md).** `remedies.rs` excuses a missing cure if every cure among the causes lowers a clock, and `overdue.rs` counts more renewals as due.
+`older/unrefuted.txt` gained two lines and lost one. The answers in `examples.txt` and `seeds.txt` were recorded anew, and not verified by that reader.
 
 ## Leads
 

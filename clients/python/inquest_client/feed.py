@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import logging
 import os
+import secrets
 import threading
 import time
 from collections import deque
@@ -84,7 +85,8 @@ class Feed:
         self._unconfirmed: deque[_Batch] = deque()
         self._clock = Clock()
         self._began = self._seen = self._clock.now()
-        self._first = self._began << 20
+        # Its sequences also tell it from a rival, which may begin in the same millisecond.
+        self._first = self._began << 20 | secrets.randbits(19)
         self._last = self._first - 1
         self._logged = 0
         self._confirmed: _Batch | None = None

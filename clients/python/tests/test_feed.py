@@ -233,6 +233,15 @@ class Feeds(OneNode):
             tables = [self.whole("worker", at) for at in (stale, now())]
         self.assertEqual(tables, [None, ["worker(w, first)"]])
 
+    def test_two_feeds_of_one_millisecond_tell_each_other_apart(self) -> None:
+        with (
+            unittest.mock.patch("inquest_client.feed.Clock.now", return_value=now()),
+            unittest.mock.patch("secrets.randbits", side_effect=[300_000, 100_000]),
+        ):
+            first, second = Feed(self.socket, "dask"), Feed(self.socket, "dask")
+        with first, second:
+            self.assertFalse(first._is_ours(second._first) or second._is_ours(first._first))
+
     def test_a_feed_that_stood_still_notices_a_rival_that_came_and_went(self) -> None:
         with Feed(self.socket, "dask") as first, self.assertLogs("inquest_client.feed"):
             first.replace("worker", [["w", "first"]])
