@@ -19,3 +19,7 @@
 | Do so only if the record cannot be had | Two complete answers could then differ by who served pages. |
 
 `known_issue_a_recent_change_is_explained_without_the_store` shows it.
+
+**A side effect.** Applied to every log, the fix moved `the_work_for_a_counting_chain_grows_in_step_with_it` from a ratio of 4.95 to 5.01, past its limit of 5.
+The work of both chains together fell by 0.7%, but the meter counts the long one in steps of 1.2%. The fix now applies only to logs that have filled a file, so younger ones read the pages that 0.6.0 read.
+That test still has under 1% to spare, since each receive searches the index of all sends.

@@ -26,6 +26,8 @@ const FEW_LONG_TASKS: usize = 16;
 const MANY_IN_A_RUN: usize = 128;
 const LONG_LOOKBACK_MS: u64 = 600_000;
 const SHORT_BLOCK_MS: u64 = 2_000;
+/// A log with fewer has yet to fill a file, so its first block is at hand.
+const AGED_LOG_BLOCKS: u64 = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Task {
@@ -136,7 +138,9 @@ impl Frame {
         }
         let ([opened, closed], block) = view.log.bounds_by_time(cutoff)?;
         // A log's first block counts as opened in 1970. If it closes later still, it has nothing from before the cutoff.
-        let is_before_log = opened == Time(0) && closed >= cutoff.plus_ms(SHORT_BLOCK_MS);
+        let is_before_log = opened == Time(0)
+            && closed >= cutoff.plus_ms(SHORT_BLOCK_MS)
+            && view.head.body.blocks >= AGED_LOG_BLOCKS;
         Ok((is_before_log || cutoff.ms_since(opened) <= SHORT_BLOCK_MS).then_some(block.start))
     }
 
