@@ -49,6 +49,20 @@
 | The copies' tests with 10% of messages lost | A witness of a busy log [lacks its gaps for over 30 s](bugs/one-full-disk-filled-all.md) on 2 to 5 of 96 seeds, on 0.6.0 too. |
 | `the_benchmark_of_lies…` in `inquest::lies`, 2288916978 | It failed once at idle priority, with eight times more work than cores. Untraced. |
 
+## Cases that still fail
+
+Each is a script in [tools/cases](../tools/cases/README.md), with its cause if that is known. No fix has been tried for those of the last three rows.
+
+| kind | cases |
+|---|---|
+| Lost inputs | `accept_loss_without_archive_never_returns` |
+| Regressions | `trail_ends_at_a_confederations_border`, `unused_neighbor_makes_why_not_partial`, `feed_made_before_its_table_is_a_gap_for_good` |
+| Outages | `limit_draining_a_queue_cuts_links`, which needs an order among a key's candidates in the engine; `four_even_racks_stop_with_one`; `tap_uses_up_frr_startup_timers` |
+| Leases | `restarted_standby_is_never_named`, `lost_quorum_names_one_of_three`, `why_omits_the_successors_arrival`, `why_not_omits_a_removed_member` |
+| Observed tables | `field_dask_cancel_blames_sound_input`, `field_dask_second_failed_input_is_unnamed`, `field_dask_why_erred_blames_sound_input`, `field_gone_hides_second_anycast_site`, `field_lifted_shutdown_is_blamed`, `field_refused_backup_hides_shutdown`, `client_slow_clock_dates_observations_early` |
+| Other wrong answers | `field_failed_last_run_is_unnamed`, `oncall_late_forgets_time_before_restart`, `oncall_failed_disk_is_charged_to_coordinator`, `oncall_changes_omits_new_rules`, `oncall_history_of_address_shows_stale_route` |
+| Needless gaps | `limit_other_filters_make_why_partial`, `oncall_idle_dead_node_is_on_the_trail` |
+
 ## From the tests of 0.7.0
 
 [Those tests](runs/tests-of-the-first-fixes-for-0.7.0.md) list their leads, with seeds. These were read or seen beside the fixes:

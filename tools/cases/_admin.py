@@ -72,8 +72,3 @@ def archive_file(site: Site, *nodes: str, file: int = 0) -> None:
     ]
     if not eventually(lambda: not any(it.exists() for it in copies), 200):
         unstaged("the files do not move to the archive")
-
-
-def mark(site: Site, *nodes: str) -> None:
-    for node in nodes:
-        site.do("restore", "--config", site.home(node) / "node.toml")

@@ -78,10 +78,6 @@ def verdict(answer: Json) -> str:
     return f"exit {answer['exit']}, {outcome}root causes: {causes or 'none'}"
 
 
-def lists_a_gap(answer: Json) -> bool:
-    return answer["exit"] == 3 and not answer["complete"] and bool(answer["missing"])
-
-
 def standard_rules() -> str:
     return subprocess.run(
         [BINARY, "rules", "standard"], capture_output=True, text=True, check=True

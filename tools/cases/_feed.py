@@ -19,10 +19,6 @@ from harness import BINARY, Json, Lab, cluster, eventually, unstaged
 
 CONTROL = os.environ.get("CONTROL") == "1"
 CACHE_RULES = "feed cache.\nobserved stored(key: text -> version: int) from cache.\nobserved setting(name: text -> value: text) from cache.\n"
-DASK_RULES = (
-    "feed dask.\nobserved task(key: text -> state: text, worker: text) from dask cites.\n"
-    "observed worker(address: text -> name: text) from dask.\n"
-)
 sys.path.append("clients/python")
 
 
@@ -32,15 +28,6 @@ def now() -> str:
 
 def asn(router: int) -> int:
     return 65000 + router
-
-
-def bird_tap(router: int) -> str:
-    """The tap's session, as docs/routers.md gives it."""
-    return (
-        f"router id 10.255.0.{router + 1};\nprotocol device {{}}\n"
-        f"protocol bgp inquest {{ local as {asn(router)}; neighbor 127.0.0.2 as {asn(router)}; passive; rr client; "
-        "ipv4 { import none; export all; }; ipv6 { import none; export all; next hop address ::1; }; }\n"
-    )
 
 
 def frr_tap(router: int) -> str:

@@ -24,13 +24,6 @@ def cpu_seconds(pid: int | None) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def megabytes(pid: int | None, field: str = "RssAnon") -> int:
-    try:
-        return int(Path(f"/proc/{pid}/status").read_text().split(f"{field}:")[1].split()[0]) >> 10
-    except (OSError, IndexError):
-        return 0
-
-
 class Writer:
     """A connection that sends batches without waiting, and counts the replies."""
 

@@ -7,15 +7,12 @@ import os
 import socket
 import subprocess
 import tempfile
-import threading
-import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from harness import BINARY, Json, Lab, cluster, eventually, unstaged
+from harness import BINARY, Json, Lab, eventually, unstaged
 
-SEALED = "originate(10.0.0.0/16)"
 WRITE = "originate(10.1.0.0/16)"
 
 
@@ -32,17 +29,6 @@ def notaries(lab: Lab) -> list[int]:
     return [n for n, node in enumerate(lab.ask("status")["nodes"]) if node["notary"]]
 
 
-@contextmanager
-def star(nodes: int, *flags: object) -> Iterator[Lab]:
-    """A star around the last node. r-0 has sealed one write, and its witnesses are r-1, r-2 and r-3."""
-    with cluster([(n, nodes - 1, 1) for n in range(nodes - 1)], *flags) as lab:
-        lab.do("put", "r-0", SEALED)
-        if not eventually(lambda: witnesses(lab)[:3] == names(range(1, min(nodes, 4)))):
-            unstaged(f"the witnesses of r-0 are {witnesses(lab)}")
-        time.sleep(3)
-        yield lab
-
-
 def start(lab: Lab, *nodes: str) -> None:
     """Starts nodes, which may rightly wait instead of recording."""
     lab.run("lab", "start", *nodes)
@@ -56,22 +42,8 @@ def holds(lab: Lab, node: str, write: str) -> bool:
     return write in lab.ask("get", node, write.split("(")[0] + "(_)").get("tuples", [])
 
 
-def history(lab: Lab, node: str, *window: object) -> Json:
-    return lab.ask("history", node, "originate(_)", *(window or ("--from", "-1h")))
-
-
 def changes(answer: Json) -> list[str]:
     return [change["tuple"] for change in answer.get("changes", [])]
-
-
-def told(lab: Lab, node: str) -> str:
-    """What a user is told about the node's inputs."""
-    get, past = lab.ask("get", node, "originate(_)"), history(lab, node)
-    lost = [line for line in lab.run("status").stdout.splitlines() if line.startswith("LOST")]
-    return (
-        f"`get` exits {get['exit']} with {get.get('tuples')}; "
-        f"`history` exits {past['exit']} with {changes(past)}; `status` says {lost}"
-    )
 
 
 class Stream:
@@ -101,11 +73,6 @@ class Stream:
                 ):
                     return reply
         return {"type": "no reply"}
-
-    def discard_replies(self) -> None:
-        self.socket.settimeout(None)
-        with suppress(OSError):
-            self.lines.readlines()
 
 
 class Site(Lab):
@@ -181,38 +148,3 @@ def site() -> Iterator[Site]:
             yield made
         finally:
             made.kill(*made.processes)
-
-
-def shifted(days: int) -> dict[str, str]:
-    """The environment of a process whose wall clock is so many days off."""
-    library = next(Path("/usr/lib").glob("**/faketime/libfaketimeMT.so.1"), None) or unstaged(
-        "needs libfaketime"
-    )
-    return {
-        "LD_PRELOAD": str(library),
-        "FAKETIME": f"{days:+}d",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    }
-
-
-def fill_a_file(lab: Site, node: str) -> None:
-    """Has the node put SEALED, and then close more blocks than one file holds. Takes three minutes."""
-    lab.await_ready(node)
-    stream, deadline = Stream(lab.dir / "sockets" / node), time.time() + 300
-    threading.Thread(target=stream.discard_replies, daemon=True).start()
-    stream.send([{"put": SEALED}])
-    while (
-        int.from_bytes((lab.data(node) / "logs" / node[2:] / "length").read_bytes()[:8], "little")
-        < 4200
-    ):
-        if time.time() > deadline:
-            unstaged(f"{node} has not filled a file of blocks")
-        stream.send([{("put", "drop")[stream.id % 2]: "evict(pad, t)"}], urgent=True)
-        time.sleep(0.01)
-
-
-def age(lab: Site, days: int) -> None:
-    """Has r-0, alone in its fleet, fill a file of blocks so many days ago."""
-    lab.launch("r-0", env=shifted(-days))
-    fill_a_file(lab, "r-0")
-    lab.kill("r-0")

@@ -23,12 +23,6 @@ from harness import BINARY, Json, eventually, unstaged
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
-def old_binary(variable: str = "INQUEST_OLD") -> Path:
-    if not os.environ.get(variable):
-        unstaged(f"set {variable} to the earlier release that BUGS.md names")
-    return Path(os.environ[variable]).resolve()
-
-
 def stamp(seconds: float) -> str:
     return (
         time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(seconds)) + f".{int(seconds % 1 * 1000):03}Z"
@@ -128,20 +122,6 @@ class Site:
     def wipe(self, *nodes: str) -> None:
         for node in nodes:
             shutil.rmtree(self.data(node), ignore_errors=True)
-
-    def back_up(self, *nodes: str) -> Path:
-        backup = Path(tempfile.mkdtemp(dir=self.folder))
-        self.send(signal.SIGSTOP, *nodes)
-        time.sleep(0.1)
-        for node in nodes:
-            shutil.copytree(self.data(node), backup / node)
-        self.send(signal.SIGCONT, *nodes)
-        return backup
-
-    def restore(self, backup: Path, *nodes: str) -> None:
-        self.wipe(*nodes)
-        for node in nodes:
-            shutil.copytree(backup / node, self.data(node))
 
     def page(self, node: str, path: str) -> tuple[int, str]:
         connection = http.client.HTTPConnection(self.host(node), 9400, timeout=2)

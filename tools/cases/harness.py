@@ -125,21 +125,6 @@ class Lab:
         shutil.rmtree(self.data(node))
         self.data(node).mkdir()
 
-    def back_up(self, *nodes: str) -> Path:
-        """Copies the nodes' disks at one instant, as a volume snapshot would."""
-        backup = Path(tempfile.mkdtemp(dir=self.folder))
-        self.pause(*nodes)
-        time.sleep(0.1)
-        for node in nodes:
-            shutil.copytree(self.data(node), backup / node)
-        self.resume(*nodes)
-        return backup
-
-    def restore(self, backup: Path, *nodes: str) -> None:
-        for node in nodes:
-            shutil.rmtree(self.data(node))
-            shutil.copytree(backup / node, self.data(node))
-
 
 @contextmanager
 def cluster(
