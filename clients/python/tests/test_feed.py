@@ -234,8 +234,9 @@ class Feeds(OneNode):
         self.assertEqual(tables, [None, ["worker(w, first)"]])
 
     def test_two_feeds_of_one_millisecond_tell_each_other_apart(self) -> None:
+        began = time.time_ns() // 1_000_000
         with (
-            unittest.mock.patch("inquest_client.feed.Clock.now", return_value=now()),
+            unittest.mock.patch("inquest_client.feed.Clock.now", return_value=began),
             unittest.mock.patch("secrets.randbits", side_effect=[300_000, 100_000]),
         ):
             first, second = Feed(self.socket, "dask"), Feed(self.socket, "dask")
