@@ -111,14 +111,17 @@ fn has_other_cures(saved: &Answer, drawn: &Answer, searched: &Answer) -> bool {
 
 /// Where a renewal ran out, today's search names both that and the tick. Earlier ones named either.
 fn has_one_side_of_a_lapse(saved: &Answer, searched: &Answer) -> bool {
-    fn named(answer: &Answer) -> HashSet<&String> {
+    fn lists(answer: &Answer) -> impl Iterator<Item = HashSet<&String>> {
         let bursts = answer.bursts.iter().flatten().chain(&answer.net_change);
-        bursts.flat_map(|it| &it.causes).chain(&answer.root_causes).collect()
+        bursts.map(|it| &it.causes).chain([&answer.root_causes]).map(HashSet::from_iter)
     }
-    searched.vertices.iter().any(|it| it.ran_out.is_some())
-        && !saved.root_causes.is_empty()
-        && saved.root_causes.iter().all(|it| searched.root_causes.contains(it))
-        && named(saved).is_subset(&named(searched))
+    let lapses = searched.vertices.iter().filter(|it| it.ran_out.is_some());
+    let lapses: HashSet<_> = lapses.map(|it| &it.id).collect();
+    let fits = |(old, new): (HashSet<_>, HashSet<_>)| {
+        old == new || !old.is_empty() && old.is_subset(&new) && !new.is_disjoint(&lapses)
+    };
+    !lapses.is_empty()
+        && lists(saved).zip_longest(lists(searched)).all(|it| it.both().is_some_and(fits))
 }
 
 /// None if it is a claim about every node, which the test of one cause cannot show.

@@ -270,6 +270,31 @@ fn an_older_answer_may_name_a_lapsed_renewal_without_its_tick() {
 }
 
 #[test]
+fn a_lapse_lets_no_older_answer_move_causes_between_its_bursts() {
+    let rules = "input want(-> until: int). input clock(-> now: int). input ban(). derived live().
+        rule alive: live() :- want(Until), clock(Now), Now <= Until, not ban().";
+    let mut stage = Stage::of(4, rules, &[]);
+    let mut from = None;
+    for tick in 0..26 {
+        stage.put(0, &format!("clock({tick})"));
+        (tick <= 19).then(|| stage.put(0, &format!("want({})", tick + 3)));
+        (tick == 7).then(|| stage.put(0, "ban()"));
+        (tick == 14).then(|| stage.retract(0, "ban()"));
+        stage.wait(1);
+        from = from.or((tick == 3).then_some(stage.now));
+    }
+    let subject = Subject::Why { node: id(0), pattern: stage.pattern("live()"), change: None };
+    let mut question = stage.question(subject);
+    question.scope.from = from.unwrap();
+    let (walk, Verdict { mut answer, .. }) = stage.walk(question);
+    assert!(answer.vertices.iter().any(|it| it.ran_out.is_some()), "{answer:#?}");
+    assert_eq!(as_older(&stage, &answer, &walk.proof()), Match::Exact);
+    let [first, .., last] = &mut answer.bursts.as_mut().unwrap()[..] else { panic!("one burst") };
+    std::mem::swap(&mut first.causes, &mut last.causes);
+    assert_eq!(as_older(&stage, &answer, &walk.proof()), Match::Revised("summary"));
+}
+
+#[test]
 fn an_older_label_hides_no_gap_of_the_walk() {
     let stage = converged(&[(0, 1, 1), (1, 2, 1)]);
     let subject = Subject::Burst { node: id(2), pattern: stage.pattern(ROUTE) };
