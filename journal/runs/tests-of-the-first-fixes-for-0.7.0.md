@@ -23,8 +23,9 @@ All are fixed, but for [a choice that `accept-loss` takes](../bugs/an-accepted-l
 | Lost notes, large questions, `RACKS` | With the notes deleted, none of 1,084 answers in 17 scenarios turned partial. `changes` matched a count of 121,401, or had a gap, under nine faults. | 1 regression, which is fixed. Four even racks can stop the sealing, as on 0.6.0. |
 | A rolling upgrade from 0.6.0 under faults: seeds 660101 to 660103 of the history checker, and nine of 66202 to 66232. Clocks and queues. | None of 14,301 confirmed writes was lost. 264 questions across releases agreed, but for the digest of `changes`. The first cures of 48 stories worked. | 1 regression and a cure that turned a clock back, both fixed. Four answers about leases omit a cause, as on 0.6.0. |
 | Feeds and the tap | 21 refreshes purged nothing wrongly. 438 answers beside outside writes, and 269 beside two taps, had no wrong one. | 3 regressions that are open, each a gap or a marked stop. Two feeds of one millisecond, which is fixed. |
+| Most fixes of the finds above | | 3 regressions. An older answer with its causes moved between bursts passed `check`, which is fixed. A `why-not` omits a lapse beside a ban, and another lacks its cure. |
 
-The fixes of these finds have had no tester of their own. Most new tests were not run with their fixes taken out, although each case failed before its fix.
+The last row's fix has had no tester of its own. Most new tests were not run with their fixes taken out, although each case failed before its fix.
 
 ## Changed tests
 

@@ -283,8 +283,8 @@ fn a_lapse_lets_no_older_answer_move_causes_between_its_bursts() {
         stage.wait(1);
         from = from.or((tick == 3).then_some(stage.now));
     }
-    let subject = Subject::Why { node: id(0), pattern: stage.pattern("live()"), change: None };
-    let mut question = stage.question(subject);
+    let pattern = stage.pattern("live()");
+    let mut question = stage.question(Subject::Burst { node: id(0), pattern });
     question.scope.from = from.unwrap();
     let (walk, Verdict { mut answer, .. }) = stage.walk(question);
     assert!(answer.vertices.iter().any(|it| it.ran_out.is_some()), "{answer:#?}");
