@@ -56,7 +56,7 @@ Each is a script in [tools/cases](../tools/cases/README.md), with its cause if t
 | kind | cases |
 |---|---|
 | Lost inputs | `accept_loss_without_archive_never_returns` |
-| Regressions | `cutoff_set_to_now_has_no_cure`, `why_not_omits_a_lapse_beside_a_ban`, `trail_ends_at_a_confederations_border`, `unused_neighbor_makes_why_not_partial`, `feed_made_before_its_table_is_a_gap_for_good` |
+| Regressions | `cutoff_set_to_now_has_no_cure`, `trail_ends_at_a_confederations_border`, `unused_neighbor_makes_why_not_partial`, `feed_made_before_its_table_is_a_gap_for_good` |
 | Outages | `limit_draining_a_queue_cuts_links`, which needs an order among a key's candidates in the engine; `four_even_racks_stop_with_one`; `tap_uses_up_frr_startup_timers` |
 | Leases | `restarted_standby_is_never_named`, `lost_quorum_names_one_of_three`, `why_omits_the_successors_arrival`, `why_not_omits_a_removed_member` |
 | Observed tables | `field_dask_cancel_blames_sound_input`, `field_dask_second_failed_input_is_unnamed`, `field_dask_why_erred_blames_sound_input`, `field_gone_hides_second_anycast_site`, `field_lifted_shutdown_is_blamed`, `field_refused_backup_hides_shutdown`, `client_slow_clock_dates_observations_early` |
@@ -72,6 +72,7 @@ Each is a script in [tools/cases](../tools/cases/README.md), with its cause if t
   The orders in which a cure is tried delay nodes, and not single links.
 - `why-not` of a tuple that never stood may name the latest tick, and not the deadline's. A forged value that makes a derived count too low is not traced.
 - A true `why-not` of 0.6.0 about a missed slot may still be `REVISED`, since today's adds the tick and has no lapse. Not run.
+- An archived seal that leads to a roster with new keys may be signed with them. A notary on the older roster would then take it for damaged, and vote. Read, and not tried.
 - Late writes: answers have their gap only once the first write is back. A keeper that trickles blocks holds the owner at 503 until another gives the branch.
 - **A regression:** a confederation's exports are `UNEXPLAINED`, [since its members are in the path](bugs/tap-misread-messages.md). The fix stays, since the old bug was an unmarked wrong answer.
   A rule that takes any suffix of the best path would link the wrong version in plain networks, so the tap must first log that it is in a confederation.

@@ -29,3 +29,6 @@ It also counts a renewal as due if it alters what allows a named choice, or if a
 
 **Cost.** One more cause in the answer about a lease. Under rules that may have a deadline, `why` and `why-not` make one more lookup for each such table and node on their trails. That lookup, `RanOut`, is new.
 Older answers about such rules may lack its pages. One wrong answer of 0.4.0 that was refuted now passes as not searched, with its bystander marked.
+
+**A lapse beside a ban.** A test of these fixes banned a holder whose lease had run out. After 12 renewals or more, `why-not` omitted the holder and had no cure, where 0.6.0 named it.
+The planner drew the lapse's edits mostly from the key's earlier values, none of which can renew it. It now draws only those that do. `a_lapse_beside_a_ban_is_named_however_often_it_was_renewed` shows it.

@@ -24,3 +24,6 @@ checker 6 and as checker 7, and demands that nothing false is shown. It found fo
 **Cost.** `show` takes as long as `check` where it has a roster. An older answer whose pages do not carry today's search loses its notes and cure.
 All 2,225 sampled answers of 0.6.0 pass, 27 of them with a `CHECKS` line. If today's search came to differ for each of them, 17 would be `REVISED`:
 those are partial, or about excluded nodes. One more wrong answer of an earlier release is now refuted.
+
+**What the fix left.** A test of it gave one burst the causes of another, and deleted the pages that today's search needs. Offline, `check` then blamed an outage on an event 15 s later. 0.6.0 refuses that file, since it takes none under format 5 for older.
+The causes of each burst now come only from today's search. The end of `a_lapse_lets_no_older_answer_move_causes_between_its_bursts` shows it. A true older answer with too few pages no longer says what caused its earlier bursts.

@@ -23,15 +23,16 @@ All are fixed, but for [a choice that `accept-loss` takes](../bugs/an-accepted-l
 | Lost notes, large questions, `RACKS` | With the notes deleted, none of 1,084 answers in 17 scenarios turned partial. `changes` matched a count of 121,401, or had a gap, under nine faults. | 1 regression, which is fixed. Four even racks can stop the sealing, as on 0.6.0. |
 | A rolling upgrade from 0.6.0 under faults: seeds 660101 to 660103 of the history checker, and nine of 66202 to 66232. Clocks and queues. | None of 14,301 confirmed writes was lost. 264 questions across releases agreed, but for the digest of `changes`. The first cures of 48 stories worked. | 1 regression and a cure that turned a clock back, both fixed. Four answers about leases omit a cause, as on 0.6.0. |
 | Feeds and the tap | 21 refreshes purged nothing wrongly. 438 answers beside outside writes, and 269 beside two taps, had no wrong one. | 3 regressions that are open, each a gap or a marked stop. Two feeds of one millisecond, which is fixed. |
-| Most fixes of the finds above | | 3 regressions. An older answer with its causes moved between bursts passed `check`, which is fixed. A `why-not` omits a lapse beside a ban, and another lacks its cure. |
+| Most fixes of the finds above | 5,266 confirmed batches through 21 faults, 17 forms of `drop`, and 18 printed commands | 4 regressions. Two kinds of older answer with causes moved between bursts passed `check`, and a `why-not` omitted a lapse beside a ban. Those are fixed. A cure that is lacking is open. |
 
-The last row's fix has had no tester of its own. Most new tests were not run with their fixes taken out, although each case failed before its fix.
+The last row's fixes have had no tester of their own. Most new tests were not run with their fixes taken out, although each case failed before its fix.
 
 ## Changed tests
 
 A second reader found `withheld`, `older`, `seals` and `slow_tests` stricter, and `files`, `notes/filed`, `renewals`, `deadlines` and `changes` rightly changed.
 `cures/fleets.rs` and `reruns.rs` now allow a gap at a dead node until it is cut off, [by design](../decisions/gaps-and-faults-only-grow.md).
 In `notes/filed.rs`, `a_verdict_that_waits…` no longer covers a partial answer. The simulator's judge rightly reads snapshots beyond a hole, but `matches_its_send` lets receives from there pass unmatched.
+`a_gateway_that_ran_through_a_restore…` rightly expects a partial answer now, but checks no exit code. No assertion of the archive's tests was weakened.
 The tap's test of two sessions with one address no longer has the first one outlive the second.
 **Two judges of clocks are [looser than in 0.6.0](../bugs/a-guess-about-clocks-was-called-tested.md).** `remedies.rs` excuses a missing cure if every cure among the causes lowers a clock, and `overdue.rs` counts more renewals as due, in part on the answer's own word. The first was narrowed after both readers had objected. The lease test of `deadlines.rs` demands only that the last tick is not named.
 `older/unrefuted.txt` gained two lines and lost one. The answers in `examples.txt` and `seeds.txt` were recorded anew, and not verified by that reader.

@@ -292,6 +292,12 @@ fn a_lapse_lets_no_older_answer_move_causes_between_its_bursts() {
     let [first, .., last] = &mut answer.bursts.as_mut().unwrap()[..] else { panic!("one burst") };
     std::mem::swap(&mut first.causes, &mut last.causes);
     assert_eq!(as_older(&stage, &answer, &walk.proof()), Match::Revised("summary"));
+
+    // Where no search confirms them, the file's own are not shown.
+    let text = save_answer(&answer, &walk.proof(), stage.cluster.rosters(), &operator());
+    let [today, older] = [CHECKER, CHECKER - 1].map(|it| format!(r#""checker":{it}"#));
+    let shown = inquest_check::read_unchecked(resaved(&text, &today, &older).as_bytes()).unwrap().0;
+    assert!(shown.bursts.unwrap().iter().chain(&shown.net_change).all(|it| it.causes.is_empty()));
 }
 
 #[test]

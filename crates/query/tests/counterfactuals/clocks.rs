@@ -175,6 +175,26 @@ fn a_rivals_lapse_that_only_helped_is_no_cause() {
 }
 
 #[test]
+fn a_lapse_beside_a_ban_is_named_however_often_it_was_renewed() {
+    let rules = "input clock(-> now: int). input want(-> until: int). input ban(). derived live().
+rule alive: live() :- want(Until), clock(Now), Now <= Until, not ban().
+nodes 1";
+    for renewals in [9, 19, 60] {
+        let second = |tick| {
+            let renewal = format!("put r-0 want({})", tick + 3);
+            let ban = if tick == renewals + 5 { "put r-0 ban()" } else { "" };
+            let event = if tick < renewals { &renewal } else { ban };
+            format!("put r-0 clock({tick})\n{event}\nwait 1000\n")
+        };
+        let story = format!("\n{rules}\n{}", (0..renewals + 7).map(second).join(""));
+        let answer = answer(&story, "why-not r-0 live()");
+        let last = format!("r-0 want({})", renewals + 2);
+        assert!(tested_causes(&answer).contains(&last), "{}", screen(&answer));
+        assert_eq!(answer.cure.len(), 2, "{}", screen(&answer));
+    }
+}
+
+#[test]
 fn no_cure_turns_back_the_unix_time_although_it_was_just_given_afresh() {
     // The story begins at this time.
     let start = 1_800_000_000;

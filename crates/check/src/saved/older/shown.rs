@@ -6,7 +6,7 @@
 use foldhash::HashSet;
 use inquest_sealed::Answer;
 use inquest_sealed::answer::{
-    Accusation, Basis, Edit, Gap, Kind, Observed, Outcome, Status, Vertex,
+    Accusation, Basis, Burst, Edit, Gap, Kind, Observed, Outcome, Status, Vertex,
 };
 use itertools::Itertools;
 
@@ -28,6 +28,7 @@ pub(in crate::saved) fn proven_part(saved: &Answer) -> Answer {
     let charges = |all: &[Accusation]| {
         all.iter().map(|it| Accusation { on_trigger_path: true, ..it.clone() }).collect()
     };
+    let ends = |it: &Burst| Burst { causes: Vec::new(), ..it.clone() };
     let has_logged_notes = saved.question.verb != "effects";
     let mut answer = Answer {
         version: saved.version,
@@ -38,8 +39,8 @@ pub(in crate::saved) fn proven_part(saved: &Answer) -> Answer {
         root: saved.root.clone(),
         root_causes: saved.root_causes.clone(),
         leads: saved.leads.clone(),
-        bursts: saved.bursts.clone(),
-        net_change: saved.net_change.clone(),
+        bursts: saved.bursts.as_ref().map(|all| all.iter().map(ends).collect()),
+        net_change: saved.net_change.as_ref().map(ends),
         more_bursts: saved.more_bursts,
         waits: saved.waits.as_ref().map(|_| Vec::new()),
         more_waits: saved.waits.is_some(),
@@ -119,6 +120,10 @@ pub(in crate::saved) fn shown(saved: &Answer, drawn: &Answer, searched: &Answer)
     let among_own = |ids: &[String]| ids.iter().filter(|it| is_own(it)).cloned().collect_vec();
     answer.in_flight = searched.in_flight.iter().filter(|it| is_own(&it.vertex)).cloned().collect();
     answer.retries = searched.retries.iter().filter(|it| is_own(&it.vertex)).cloned().collect();
+    let bursts = answer.bursts.iter_mut().flatten().chain(&mut answer.net_change);
+    for (burst, found) in bursts.zip(searched.bursts.iter().flatten().chain(&searched.net_change)) {
+        burst.causes = among_own(&found.causes);
+    }
     answer.unexplained = among_own(&searched.unexplained);
     // The kernel's answer has the file's own graph, but no search has told it what still stands.
     let whole = if lacks_pages(searched) && !drawn.lost.is_empty() { drawn } else { searched };

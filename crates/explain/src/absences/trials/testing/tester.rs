@@ -260,7 +260,7 @@ impl<'g, 'w> Tester<'g, 'w> {
                 self.deliveries.iter().filter(|it| self.causes[at].is_undone_by(it)).cloned(),
             );
         }
-        all.into_iter().unique().collect()
+        all.into_iter().filter(|it| self.renews(at, it) != Some(false)).unique().collect()
     }
 
     /// The matches after some remedies, and those remedies in the order in which they took effect.
