@@ -67,6 +67,7 @@ Each is a script in [tools/cases](../tools/cases/README.md), with its cause if t
 
 [Those tests](runs/tests-of-the-first-fixes-for-0.7.0.md) list their leads, with seeds. These were read or seen beside the fixes:
 
+- [What the fixes cost](runs/what-the-first-fixes-for-0.7.0-cost.md) was measured in two runs on one machine, and not at all for recording. Nothing has run on real machines since 0.6.0.
 - A change of any rule, or a node's own readmission, evaluates every key in one step. A node that is readmitted to a false index is named for `lost_data`, although no write is gone.
 - `why` of a key that came and went in the burst in which the clock got its first value names the renewal, and not the tick. Behind over 64 rivals in a queue, `why-not` names none.
   The orders in which a cure is tried delay nodes, and not single links.

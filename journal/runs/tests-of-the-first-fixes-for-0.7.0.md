@@ -27,6 +27,12 @@ All are fixed, but for [a choice that `accept-loss` takes](../bugs/an-accepted-l
 
 The last row's fixes have had no tester of their own. Most new tests were not run with their fixes taken out, although each case failed before its fix.
 
+## The outside cases
+
+At `607e4f4d`, 295 of 315 held. One more has been fixed since, and 15 [still fail](../open-bugs.md#cases-that-still-fail). The four `slow_` ones were not run.
+`scale_get_of_a_busy_table_takes_a_minute` and `stress_gone_of_one_task_is_quadratic` missed their times while the machine was ten times oversubscribed. On a quiet one they took 3 and 15 s, where 0.6.0 took 2 and 14.
+Two could not be set up: `ops_old_nodes_loss_says_retry` lacked its old build, and `stress_busy_gateway_blames_question` did not overload the gateway.
+
 ## Changed tests
 
 A second reader found `withheld`, `older`, `seals` and `slow_tests` stricter, and `files`, `notes/filed`, `renewals`, `deadlines` and `changes` rightly changed.
