@@ -180,6 +180,9 @@ impl NotaryMachine {
         out.extend(said.double_votes.into_iter().map(accuse));
         out.extend((!said.notes.is_empty()).then_some(Output::Notes(said.notes)));
         let cluster = self.credentials.cluster.clone();
+        for round in said.slow_rounds {
+            tracing::info!("under {}, {round}", cluster.roster().name(round.leader));
+        }
         spans.extend(self.abandoned.see(running.notary.seen(), self.credentials.cluster.rosters()));
         if let Some(seen) = running.notary.seen().filter(|it| it.header.time != self.seen) {
             self.seen = seen.header.time;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use inquest_check::seal::Phase;
 use inquest_roster::{Hash, NodeId, Rosters, Time};
 
+use super::timeline::Timeline;
 use crate::committee::Committee;
 use crate::intervals::Intervals;
 use crate::ledger::{Draft, Tip, hash_changes};
@@ -66,6 +67,7 @@ pub(super) struct Round {
     pub verdict: Verdict,
     /// At the leader.
     pub tallies: BTreeMap<Phase, Tally>,
+    pub timeline: Timeline,
 }
 
 pub(super) enum Verdict {
@@ -185,6 +187,7 @@ impl Round {
             judge_at: None,
             verdict: Verdict::Open,
             tallies: BTreeMap::new(),
+            timeline: Timeline::default(),
         }
     }
 }

@@ -105,6 +105,7 @@ impl Notary {
     }
 
     pub(super) fn enter(&mut self, number: u32) {
+        self.tell_if_round_was_slow();
         // A proposal that was refused at once says nothing about the machines.
         let Height { round, intervals, .. } = &self.height;
         let has_lasted = self.now.steady.ms_since(round.began) >= intervals.decide_ms(0);
@@ -147,6 +148,7 @@ impl Notary {
     }
 
     pub(super) fn take_tip(&mut self, mut tip: Tip, changes: Option<Bytes>) {
+        self.tell_if_round_was_slow();
         self.out.notes.append(&mut tip.notes);
         self.out.fleet_logs.extend(tip.fleet_log.clone());
         let next = Height::after(&tip, &self.rosters, self.now.steady);
