@@ -38,6 +38,10 @@ const MAX_DOUBT_MS: u64 = 60_000;
 const PAUSE_MS: u64 = DATE_LEAD_MS * SEAL_SLEW_PERIOD_MS;
 /// How long it then waits for a seal. Its peers wait longer for it, if they were paused too.
 const WAKING_MS: u64 = 2_000;
+/// A seal that it hears this soon after it wakes may have lain in the socket.
+const BACKLOG_MS: u64 = 500;
+/// A seal that is late looks like a cluster that has begun to slew. Alone, it counts as this much time of that.
+const ONE_SEAL_MS: u64 = 1_000;
 
 #[derive(Clone, Debug, Default)]
 pub struct Clock {
@@ -45,6 +49,8 @@ pub struct Clock {
     anchor: Option<(Time, Time)>,
     /// When the first seal was heard, and when the last.
     heard: Option<(Time, Time)>,
+    /// The time of the last.
+    last_seal: Time,
     is_set: bool,
     /// The times of recent seals, each with the steady time at which it was heard.
     recent: VecDeque<(Time, Time)>,
@@ -76,20 +82,29 @@ impl Clock {
     }
 
     pub(crate) fn observe_seal(&mut self, now: Now, seal_time: Time) {
-        if let Some((anchor, heard)) = self.anchor.filter(|_| self.waits_until.is_some()) {
+        let mut may_have_slewed = self.is_slewing || now.steady < self.ahead_until;
+        if let Some(((anchor, heard), until)) = self.anchor.zip(self.waits_until) {
             let elapsed_ms = now.steady.ms_since(heard);
             let slowest = anchor.plus_ms(elapsed_ms - elapsed_ms / SEAL_SLEW_PERIOD_MS);
-            if slowest.ms_since(seal_time) > WALL_LEAD_MS {
+            let is_low = self.floor(now).is_some_and(|it| it.ms_since(seal_time) > DATE_LEAD_MS);
+            let is_backlog = is_low && until.ms_since(now.steady) > WAKING_MS - BACKLOG_MS;
+            if is_backlog || slowest.ms_since(seal_time) > WALL_LEAD_MS {
                 // It has lain in the socket.
                 return;
             }
             self.waits_until = None;
+            may_have_slewed |= is_low;
         }
+        let least = self.heard.filter(|_| !may_have_slewed).map_or(seal_time, |(_, heard)| {
+            let elapsed_ms = now.steady.ms_since(heard);
+            self.last_seal.plus_ms(elapsed_ms - elapsed_ms.min(ONE_SEAL_MS) / SEAL_SLEW_PERIOD_MS)
+        });
+        self.last_seal = seal_time;
         let is_prompt = self.heard.is_some_and(|(first, last)| {
             now.steady.ms_since(last) <= PROMPT_SEAL_MS || now.steady.ms_since(first) > MAX_DOUBT_MS
         });
         self.heard = Some((self.heard.map_or(now.steady, |(first, _)| first), now.steady));
-        self.follow(now, seal_time);
+        self.follow(now, seal_time, least);
         self.judge_pace(now, seal_time);
         self.is_set |= is_prompt || now.wall <= self.upper_bound(now);
     }
@@ -124,7 +139,8 @@ impl Clock {
         self.is_set
     }
 
-    fn follow(&mut self, now: Now, seal_time: Time) {
+    /// The floor does not sink below the `least` that the seal before says.
+    fn follow(&mut self, now: Now, seal_time: Time, least: Time) {
         let Some((floor, (_, heard))) = self.floor(now).zip(self.anchor) else {
             self.anchor = Some((seal_time, now.steady));
             return;
@@ -132,6 +148,7 @@ impl Clock {
         let wall = if now.steady < self.ahead_until { now.wall.min(seal_time) } else { now.wall };
         if seal_time > floor || wall < floor {
             let lowest = floor.minus_ms(now.steady.ms_since(heard) / SLEW_PERIOD_MS);
+            let lowest = lowest.max(least.min(floor));
             self.anchor = Some((seal_time.max(lowest).max(wall.min(floor)), now.steady));
         }
     }
@@ -249,6 +266,22 @@ mod tests {
         let mut clock = after_one_seal();
         clock.observe_seal(at(4_000, SEALED.plus_ms(4_000)), SEALED.plus_ms(1_000));
         assert_eq!(clock.read(at(4_000, Time(0))), SEALED.plus_ms(4_000));
+    }
+
+    #[test]
+    fn the_seals_that_lay_in_the_socket_do_not_set_a_slow_clock_back() {
+        for pause_ms in [1_500, 4_500, 8_700, 30_900] {
+            let (mut clock, woke) = (after_seals(1_000, 3_000), 9_020 + pause_ms);
+            clock.awake = Time(9_020);
+            for sealed in (10_000..woke + 2_000).step_by(1_000) {
+                let now = behind(woke.max(sealed + 20), 3_000);
+                clock.wake(now);
+                clock.observe_seal(now, SEALED.plus_ms(sealed));
+                let early_ms = SEALED.plus_ms(now.steady.0).ms_since(clock.read(now));
+                assert!(early_ms <= 150, "{early_ms} ms after a pause of {pause_ms}");
+            }
+            assert_eq!(clock.waits_until(), None);
+        }
     }
 
     #[test]
