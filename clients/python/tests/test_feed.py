@@ -409,6 +409,17 @@ class Feeds(OneNode):
             feed.replace("pool", [])
             self.assertEqual(self.whole("pool", now()), [])
 
+    def test_a_feed_that_is_older_than_a_table_may_begin_with_it(self) -> None:
+        rules = self.socket.parents[1] / "new.rules"
+        rules.write_text(RULES.read_text() + "observed pool(name: text) from dask.\n")
+        with Feed(self.socket, "dask") as feed:
+            self.wait_until(lambda: feed._has_connected)
+            self.output("roster", "rules", str(rules))
+            self.wait_until(lambda: "pool" in feed._listed())
+            feed.replace("pool", [["a"]])
+            at = now()
+            self.assertEqual([self.whole(it, at) for it in ("pool", "task")], [["pool(a)"], None])
+
     def test_a_feed_vouches_for_no_table_that_an_operator_has_changed(self) -> None:
         with Feed(self.socket, "dask") as feed, self.assertLogs("inquest_client.feed"):
             feed.replace("worker", [["w", "w"]])

@@ -44,8 +44,9 @@ pub(super) type Run = (String, Option<u64>);
 pub(super) struct Runs {
     /// For each feed: its `since`, and its last write, or 0 if that was never queued.
     last: HashMap<String, (Option<u64>, u64)>,
-    /// The rules at the greeting, and for each feed those when it last began a further run.
+    /// The rules at the greeting, and for each feed those when it last began a run after that.
     greeted: Arc<Program>,
+    greeted_at: Time,
     known: HashMap<String, Arc<Program>>,
     /// Whether a line has been turned down, which may have been of any feed.
     has_skipped: bool,
@@ -53,7 +54,8 @@ pub(super) struct Runs {
 
 impl Runs {
     pub fn new(greeted: Arc<Program>) -> Self {
-        Self { last: HashMap::new(), greeted, known: HashMap::new(), has_skipped: false }
+        let (last, known) = (HashMap::new(), HashMap::new());
+        Self { last, greeted, greeted_at: Time::now(), known, has_skipped: false }
     }
 
     /// Adds to the note of a lease the tables that are newer than its run, which cannot have given them.
@@ -63,7 +65,11 @@ impl Runs {
         now: &Arc<Program>,
         who: &mut String,
     ) {
-        if self.last.get(feed).is_some_and(|(began, _)| began != since) {
+        let is_new = match self.last.get(feed) {
+            Some((began, _)) => began != since,
+            None => *since > Some(self.greeted_at.0),
+        };
+        if is_new {
             self.known.insert(feed.clone(), now.clone());
         }
         let known = self.known.get(feed).unwrap_or(&self.greeted);
