@@ -9,5 +9,5 @@
 | A failover between members of a confederation was never logged. | Their segments were left out of the path. | They are in it. | `the_members_of_a_confederation_are_in_the_path` |
 | On a session older than the tap, 0.0.0.0/1 and 128.0.0.0/1 were read as a path identifier. | Any two short prefixes tipped the guess. | Only a list that begins with a zero byte, or has no other reading, may have identifiers. | `two_short_prefixes_are_no_path_identifier` |
 
-**Cost.** What a confederation sends to the outside is `UNEXPLAINED` unless its members are the only private numbers in the path.
+**Cost.** What a confederation sends to the outside [needed further rules](a-trail-ended-at-a-confederations-border.md).
 Without the OPENs the encoding is still a guess. It now errs for identifiers from 2²⁴ on, where the list can be read both ways.

@@ -99,6 +99,8 @@ pub struct Update {
     pub end_of_rib: Option<Family>,
     /// Whether a path or a set of communities was too long to keep whole.
     pub is_shortened: bool,
+    /// The numbers in the path that are those of a confederation's members.
+    pub members: Vec<u32>,
     /// Whether a daemon may need an extended message to pass its attributes on.
     pub is_long: bool,
     /// Whether its announcements count as withdrawals, since an attribute is malformed (RFC 7606).
@@ -290,12 +292,12 @@ fn update(mut rest: &[u8], encoding: Option<&Encoding>) -> Option<Update> {
         update.withdrawn.extend(reached.into_iter().flat_map(|(destinations, _)| destinations));
     } else if !reached.is_empty() {
         let read = |length| path_attributes(Bytes::copy_from_slice(&kept), &length);
-        let mut shared = match encoding.map(|it| it.has_long_asns) {
+        let (mut shared, members) = match encoding.map(|it| it.has_long_asns) {
             Some(false) => read(AsnLength::Bits16),
             Some(true) => read(AsnLength::Bits32),
             None => read(AsnLength::Bits32).or_else(|| read(AsnLength::Bits16)),
         }?;
-        update.is_shortened = shorten(&mut shared);
+        (update.is_shortened, update.members) = (shorten(&mut shared), members);
         update.is_long = passed_on > MAX_PLAIN_ATTRIBUTE_BYTES;
         update.announced.extend(reached.into_iter().map(|(destinations, next_hop)| {
             (
@@ -325,8 +327,10 @@ fn is_sound(flags: u8, kind: u8, value: &[u8]) -> bool {
     fits && flags & (OPTIONAL | TRANSITIVE) == class
 }
 
-/// A set counts as its members in order, and a confederation's members count as any other AS.
-fn path_attributes(bytes: Bytes, length: &AsnLength) -> Option<Attributes> {
+/// A set counts as its members in order, and a confederation's members count as any other AS. Also returns those.
+fn path_attributes(bytes: Bytes, length: &AsnLength) -> Option<(Attributes, Vec<u32>)> {
+    use models::AsPathSegment::{AsSet, ConfedSequence, ConfedSet};
+    let mut members = Vec::new();
     let parsed = parse_attributes(bytes, length, false, None, None, None).ok()?;
     let mut kept = Attributes {
         local_pref: parsed.local_preference().unwrap_or(0),
@@ -337,9 +341,11 @@ fn path_attributes(bytes: Bytes, length: &AsnLength) -> Option<Attributes> {
     for segment in parsed.as_path().and(parsed.effective_as_path())?.iter_segments() {
         let start = kept.path.len();
         kept.path.extend(segment.iter().map(|&asn| u32::from(asn)));
-        if matches!(segment, models::AsPathSegment::AsSet(_) | models::AsPathSegment::ConfedSet(_))
-        {
+        if matches!(segment, AsSet(_) | ConfedSet(_)) {
             kept.path[start..].sort_unstable();
+        }
+        if matches!(segment, ConfedSequence(_) | ConfedSet(_)) {
+            members.extend(&kept.path[start..]);
         }
     }
     for attribute in parsed.iter() {
@@ -362,7 +368,7 @@ fn path_attributes(bytes: Bytes, length: &AsnLength) -> Option<Attributes> {
             _ => {}
         }
     }
-    Some(kept)
+    Some((kept, members))
 }
 
 /// Cuts what no column holds. A long path loses its prepends first, and keeps its origin.

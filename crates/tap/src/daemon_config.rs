@@ -21,7 +21,7 @@ use inquest_roster::Time;
 
 pub use self::settings::Settings;
 use self::snapshot::Snapshot;
-use self::statements::{changed, statements};
+use self::statements::{changed, shut_peers, statements};
 use self::withholding::{hides_own_routes, withholding};
 use crate::Config;
 use crate::observer::Input;
@@ -76,6 +76,9 @@ pub fn watch(config: &Config, inputs: &SyncSender<(Time, Input)>) {
                     Sighting::Edit { digest, difference, statements: changed(&earlier, &stated) }
                 }
             });
+            if is_found {
+                give(Sighting::Shut(shut_peers(&stated)));
+            }
             give(withholding(text));
             let _noticed_below = inputs.send((Time(0), Input::Settings(Settings::of(text))));
             if export::in_bird(&String::from_utf8_lossy(text), config.source) != Export::Unknown {

@@ -25,9 +25,9 @@ use crate::sighting::{
 
 pub const TABLES: [&str; 8] =
     ["route", "heard", "sent", "session", "neighbor", "config", "blind", "unadvertised"];
-/// The rules of release 0.5.0 lack these.
-pub const OPTIONAL_TABLES: [&str; 6] =
-    ["condition", "excess", "rewrite", "unreachable", "network", "shutdown"];
+/// The rules of earlier releases lack some of these.
+pub const OPTIONAL_TABLES: [&str; 7] =
+    ["condition", "excess", "rewrite", "unreachable", "network", "shutdown", "member"];
 /// A daemon closes a session this soon after the prefix that passed its limit.
 const LIMIT_MS: u64 = 2_000;
 const NO_ADVERTISE: Community = Community::Standard(0xffff_ff02);
@@ -129,8 +129,11 @@ impl Mirror {
                 if let ("session", [peer, "up"]) = (table, &columns[..]) {
                     self.up.extend(peer.parse::<IpAddr>());
                 }
-                let has_two_values = matches!(table, "neighbor" | "condition" | "excess");
-                let keys = columns.len().checked_sub(if has_two_values { 2 } else { 1 })?;
+                let keys = columns.len().checked_sub(match table {
+                    "member" => 0,
+                    "neighbor" | "condition" | "excess" => 2,
+                    _ => 1,
+                })?;
                 self.facts.insert(tuple(table, &columns[..keys]), tuple(table, &columns));
                 return Some(());
             }
@@ -325,6 +328,13 @@ impl Mirror {
                 }
                 self.cites_config = false;
             }
+            Sighting::Member(asn) => self.set("member", &[&asn.to_string()], Some(&[]), true, ""),
+            Sighting::Shut(peers) => {
+                for peer in self.peers_in(r#"shutdown(""#).into_iter().chain(peers.clone()) {
+                    let edit = if peers.contains(&peer) { "added" } else { "removed" };
+                    self.set("shutdown", &[&peer.to_string()], Some(&[edit]), true, "");
+                }
+            }
             Sighting::ConfigUnread(reason) => {
                 self.set_unseen("config", "this router", reason.as_deref())
             }
@@ -460,11 +470,14 @@ impl Mirror {
         }
     }
 
+    /// The addresses that end the keys with this `start`.
+    fn peers_in(&self, start: &str) -> Vec<IpAddr> {
+        let address = |key: &String| key.strip_prefix(start)?.strip_suffix("\")")?.parse().ok();
+        self.facts.keys().filter_map(address).collect()
+    }
+
     fn set_unseen_peers(&mut self, peers: &BTreeMap<IpAddr, String>) {
-        let address = |key: &String| {
-            key.strip_prefix(r#"blind("session",""#)?.strip_suffix("\")")?.parse().ok()
-        };
-        for peer in self.facts.keys().filter_map(address).collect_vec() {
+        for peer in self.peers_in(r#"blind("session",""#) {
             if !peers.contains_key(&peer) {
                 self.set_unseen("session", &peer.to_string(), None);
                 let reason = self.up.contains(&peer).then_some(MISSED);

@@ -80,6 +80,10 @@ pub enum Sighting {
         peer: IpAddr,
         local: IpAddr,
     },
+    /// All the peers that are shut in a configuration that was found.
+    Shut(Vec<IpAddr>),
+    /// A best path has this AS as a member of the router's confederation.
+    Member(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The statements of a configuration that decide by themselves: own prefixes and shut sessions.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 
 use inquest_rules::IpNet;
 
@@ -26,6 +27,11 @@ pub fn statements(text: &[u8]) -> BTreeSet<Statement> {
         .map(|it| Statement::Network(it.trunc()))
         .chain(shut.map(|it| Statement::Shutdown(it.0)))
         .collect()
+}
+
+pub fn shut_peers(all: &BTreeSet<Statement>) -> Vec<IpAddr> {
+    let peer = |it: &Statement| if let Statement::Shutdown(peer) = *it { Some(peer) } else { None };
+    all.iter().filter_map(peer).collect()
 }
 
 /// Each with whether it is new.

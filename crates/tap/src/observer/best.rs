@@ -33,6 +33,8 @@ pub struct Best {
     has_mixed_loop: bool,
     /// Whether any best path has had that AS. Most daemons refuse such paths.
     selects_loops: bool,
+    /// The members of its confederation that the best paths have shown.
+    members: BTreeSet<u32>,
     is_bird: bool,
     /// Those of which the daemon has had a best path.
     pub families: BTreeSet<Family>,
@@ -94,6 +96,8 @@ impl Best {
                     if self.selects_loops && self.has_mixed_loop {
                         self.expect(Need::MixedFamilies, out);
                     }
+                    let members = update.members.iter().filter(|&&it| self.members.insert(it));
+                    out.extend(members.copied().map(Sighting::Member));
                     out.extend(sightings(Rib::Best, update, false));
                     self.tick(now, out);
                 }

@@ -95,3 +95,13 @@ fn the_statements_of_an_edit_follow_it_and_cite_it() {
         .map(|it| [Change::Put(it.into())]);
     assert_eq!(given, [(&config[..], false), (&network[..], true)]);
 }
+
+#[test]
+fn the_shutdowns_of_a_configuration_that_was_found_replace_the_nodes() {
+    let mut wire = Wire::with_best_paths();
+    let stale = serde_json::json!(["192.0.2.6", "added"]);
+    wire.mirror.restore("shutdown", stale.as_array().unwrap()).unwrap();
+    wire.show(vec![Sighting::Shut(vec!["192.0.2.9".parse().unwrap()])]);
+    let expected = [r#"?shutdown("192.0.2.6","removed")"#, r#"?shutdown("192.0.2.9","added")"#];
+    assert_eq!(wire.take(), expected);
+}

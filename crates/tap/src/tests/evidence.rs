@@ -89,6 +89,15 @@ fn the_members_of_a_confederation_are_in_the_path() {
 }
 
 #[test]
+fn a_member_is_logged_with_the_first_best_path_that_has_it() {
+    let mut wire = Wire::with_best_paths();
+    wire.mirror.restore("member", &[65_001.into()]).unwrap();
+    wire.give(Input::Best(with_attributes("40021003020000fde90000fde8020100000d1c")));
+    let changes = wire.take();
+    assert!(matches!(&changes[..], [member, _] if member == r#"?member("65000")"#), "{changes:?}");
+}
+
+#[test]
 fn two_short_prefixes_are_no_path_identifier() {
     let mut wire = Wire::new(true);
     wire.take();
