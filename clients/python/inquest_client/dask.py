@@ -7,18 +7,20 @@ import asyncio
 import functools
 import hashlib
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from distributed import Scheduler, SchedulerPlugin
 
-from .feed import RENEW_EVERY, Feed
-from .messages import drop, fact, put
+from .feed import CHANGES_PER_LINE, RENEW_EVERY, Feed
+from .messages import Edit, drop, fact, put
 
 MAX_NAME_BYTES = 120
 """A change cites up to three keys, which must fit in its note."""
 UNANNOUNCED = ("new_task", "add_replica", "remove_replica")
 """The scheduler's methods that can change a task's row without telling its plugins."""
+OPTIONAL = ("awaits", "failed_input")
+"""The tables that older rules lack."""
 
 _recorders: dict[str, "Recorder"] = {}
 """The latest for each socket."""
@@ -60,7 +62,7 @@ class Recorder(SchedulerPlugin):
             earlier._feed.close(0)
         _recorders[path] = self
         self._scheduler = scheduler
-        self._feed = _SchedulerFeed(self._socket, "dask", renews=False, optional=["awaits"])
+        self._feed = _SchedulerFeed(self._socket, "dask", renews=False, optional=OPTIONAL)
         self._loop = asyncio.get_running_loop()
         self._workers: dict[str, str | None] = {}
         """The nanny of each."""
@@ -79,7 +81,12 @@ class Recorder(SchedulerPlugin):
         """That of each task's last transition."""
         self._awaited: dict[object, list[Any]] = {}
         """The inputs that each waiting task may still lack. The table `awaits` has the last."""
-        self._gives_awaits = False
+        self._failed_inputs: dict[str, set[str]] = {}
+        """The table `failed_input`, by the names of the tasks."""
+        self._readers: dict[str, set[str]] = {}
+        """The same, by the names of the inputs."""
+        self._optional: set[str] = set()
+        """The optional tables that the rules had when all tables were last given whole."""
         self._changes = 0
         self._last_worker = ("", "")
         """The stimulus under which a worker last came or went, and its key."""
@@ -134,10 +141,7 @@ class Recorder(SchedulerPlugin):
         if finish == "forgotten" or task is None:
             return self._give(key, None, cites + death)
         row, cites = self._task_row(key), (cites if key in self._order else []) + death
-        failed = (
-            [it for it in task.dependencies if it.state == "erred"] if finish == "erred" else []
-        )
-        if inputs := failed or (start == "waiting" and task.dependencies):
+        if inputs := self._deciding_inputs(task, start, stimulus_id):
             cites += self._cite(
                 max((it.key for it in inputs), key=lambda it: self._order.get(it, 0))
             )
@@ -147,10 +151,52 @@ class Recorder(SchedulerPlugin):
             cites.append(self._freed.get(row[2], worker) if start == "queued" else worker)
         self._give(key, row, cites, task_name((finish == "erred" and task.exception_text) or ""))
         self._order[key], self._stimuli[key] = self._changes, stimulus_id
-        if self._gives_awaits and not self._feed.lacks("awaits"):
+        if self._gives("awaits"):
             self._give_awaited(task)
             for waiter in task.dependents if finish == "memory" else ():
                 self._give_awaited(waiter)
+        if finish == "erred" and self._gives("failed_input"):
+            for failed in (it for it in task.dependencies if it.state == "erred"):
+                self._give_failed(failed, [task])
+            self._give_failed(task, [it for it in task.dependents if it.state == "erred"])
+
+    def _deciding_inputs(self, task: Any, start: str, stimulus_id: str) -> list[Any]:
+        """Those whose last changes may have put a task into its state."""
+        if task.state == "erred":
+            return [it for it in task.dependencies if it.state == "erred"]
+        if start != "waiting":
+            return []
+        if task.state != "released":
+            return list(task.dependencies)
+        ended = (it for it in task.dependencies if it.state in ("erred", "released"))
+        return [it for it in ended if self._stimuli.get(it.key) == stimulus_id]
+
+    def _gives(self, table: str) -> bool:
+        return table in self._optional and not self._feed.lacks(table)
+
+    def _give_failed(self, failed: Any, readers: list[Any]) -> None:
+        rows = [self._note_failed(reader, failed) for reader in readers]
+        edits = [put(fact("failed_input", *row)) for row in rows]
+        self._observe_all(edits, self._cite(failed.key))
+
+    def _note_failed(self, reader: Any, failed: Any) -> list[str]:
+        row = [self._name(reader.key), self._name(failed.key)]
+        self._failed_inputs.setdefault(row[0], set()).add(row[1])
+        self._readers.setdefault(row[1], set()).add(row[0])
+        return row
+
+    def _forget_failure(self, name: str) -> None:
+        """The task has left the state `erred`."""
+        rows = [(name, it) for it in self._failed_inputs.pop(name, ())]
+        rows += [(it, name) for it in self._readers.pop(name, ())]
+        for reader, failed in rows:
+            self._failed_inputs.get(reader, set()).discard(failed)
+            self._readers.get(failed, set()).discard(reader)
+        self._observe_all([drop(fact("failed_input", *row)) for row in rows])
+
+    def _observe_all(self, edits: list[Edit], cites: Iterable[str] = ()) -> None:
+        for start in range(0, len(edits), CHANGES_PER_LINE):
+            self._feed.observe(edits[start : start + CHANGES_PER_LINE], cites=cites)
 
     def _give_awaited(self, task: Any) -> None:
         before = self._awaited.get(task.key, [])[-1:]
@@ -178,6 +224,8 @@ class Recorder(SchedulerPlugin):
     def _give(self, key: object, row: list[str] | None, cites: list[str], why: str = "") -> None:
         self._touched.discard(key)
         self._changes += 1
+        if (old := self._rows.get(key)) and old[1] == "erred" and (not row or row[1] != "erred"):
+            self._forget_failure(old[0])
         if row:
             self._rows[key] = row
             self._feed.observe([put(fact("task", *row))], why=why, cites=cites)
@@ -241,8 +289,8 @@ class Recorder(SchedulerPlugin):
                 setattr(self._scheduler, name, wrapper.__wrapped__)
 
     def _keep_whole(self) -> None:
-        had_awaits, self._gives_awaits = self._gives_awaits, not self._feed.lacks("awaits")
-        if not self._feed.is_whole or had_awaits != self._gives_awaits:
+        had, self._optional = self._optional, {it for it in OPTIONAL if not self._feed.lacks(it)}
+        if not self._feed.is_whole or had != self._optional:
             self._workers = {it.address: it.nanny for it in self._scheduler.workers.values()}
             self._rows = {key: self._task_row(key) for key in self._scheduler.tasks}
             self._name_of = {key: row[0] for key, row in self._rows.items()}
@@ -250,9 +298,14 @@ class Recorder(SchedulerPlugin):
             self._feed.replace("worker", map(self._worker_row, self._workers))
             self._feed.replace("task", self._rows.values())
             self._awaited.clear()
-            if self._gives_awaits:
+            if "awaits" in self._optional:
                 rows = map(self._awaits_row, self._scheduler.tasks.values())
                 self._feed.replace("awaits", filter(None, rows))
+            self._failed_inputs, self._readers = {}, {}
+            if "failed_input" in self._optional:
+                erred = {it for it in self._scheduler.tasks.values() if it.state == "erred"}
+                edges = ((it, failed) for it in erred for failed in erred & it.dependencies)
+                self._feed.replace("failed_input", [self._note_failed(*it) for it in edges])
 
     def _worker_row(self, address: str) -> list[str]:
         return [task_name(address), task_name(self._scheduler.workers[address].name)]

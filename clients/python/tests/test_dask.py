@@ -270,6 +270,38 @@ class Dask(Recorded):
         self.assertEqual(answer["outcome"], "withdrawn")
         self.assertIn(worker, self.first_cause(answer)["tuple"])
 
+    def test_why_not_names_each_input_that_has_failed_until_it_is_tried_again(self) -> None:
+        def fail_once(name: str) -> None:
+            if not Event(f"mended-{name}").is_set():
+                Event(name).wait()
+                raise ValueError(name)
+
+        with self.recorded(2) as client:
+            inputs = {it: client.submit(fail_once, it, key=f"in-{it}") for it in ("east", "west")}
+            merge = client.submit(work, 0, *inputs.values(), key="merge")
+            report = client.submit(work, 0, merge, key="report")
+            for name, future in inputs.items():
+                Event(name).set()
+                wait([future, report], PATIENCE)
+            answer = self.ask("why-not", "s", "task(report, memory, _)")
+            causes = [it["tuple"] for it in answer["vertices"] if it["id"] in answer["root_causes"]]
+            self.assertEqual(sorted(causes), [f"task(in-{it}, erred, none)" for it in inputs])
+            for name in inputs:
+                Event(f"mended-{name}").set()
+            client.retry([*inputs.values(), report])
+            self.wait_until(lambda: self.whole("failed_input", now()) == [])
+
+    def test_a_cancelled_task_does_not_cite_an_input_that_succeeded(self) -> None:
+        with self.recorded(2) as client:
+            slow = client.submit(Event("gate").wait, key="slow")
+            wait(sound := client.submit(work, 0, key="sound"), PATIENCE)
+            _report = client.submit(work, 0, slow, sound, key="report")
+            self.wait_until(lambda: self.whole("awaits", now()))
+            slow.cancel()
+            self.wait_until(lambda: self.whole("task(report)", now()) == [])
+            self.assertNotIn("task(sound", str(self.ask("why", "s", "task(report)")["vertices"]))
+            Event("gate").set()
+
     def test_a_failed_input_is_the_cause_and_keys_that_look_alike_stay_apart(self) -> None:
         with self.recorded(1) as client:
             wait(load := client.submit(work, -1, key=("load", 0)), PATIENCE)

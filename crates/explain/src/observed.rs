@@ -11,7 +11,9 @@
 
 mod absences;
 mod account;
+mod alternatives;
 mod attempts;
+mod backups;
 mod bursts;
 mod doubts;
 mod echoes;
@@ -24,6 +26,7 @@ mod reading;
 mod removals;
 mod render;
 mod stays;
+mod switches;
 mod tested;
 mod trails;
 mod trials;
@@ -67,6 +70,8 @@ struct Inquiry<'g, 'w> {
     far_fetched: HashSet<usize>,
     /// For each absence but the root, the one that led to it.
     lacked_by: HashMap<usize, usize>,
+    /// The grounds that are [put off](Self::ways_to), each with the absence that lacks it.
+    unopened: Vec<(usize, (NodeId, Pattern))>,
 }
 
 /// What an answer says beside its graph.
@@ -139,6 +144,7 @@ impl<'w> Graph<'w> {
             heeds_doubts: true,
             far_fetched: HashSet::default(),
             lacked_by: HashMap::default(),
+            unopened: Vec::new(),
         };
         match event {
             Some(event) => inquiry.explain_root(event),
@@ -151,6 +157,11 @@ impl<'w> Graph<'w> {
                 inquiry.suspect_edits_behind(root);
             }
             _ => {}
+        }
+        if let Subject::Why { .. } | Subject::Burst { .. } | Subject::Event { .. } =
+            question.subject
+        {
+            inquiry.end_at_setback();
         }
         for at in inquiry.follow_suspects() {
             inquiry.found.causes.push(at);

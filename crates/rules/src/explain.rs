@@ -61,8 +61,9 @@ pub enum Branch<Row> {
     Blocked { by: Vec<Row> },
     /// A condition is false for the values that these rows gave.
     Fails { on: Vec<Row> },
-    /// No tuple matches this atom.
-    Lacks { node: NodeId, pattern: Pattern },
+    /// No tuple matches this atom. Of the head, and for [`Program::hindrances`] of the `later` atoms at the
+    /// rule's own node, it has as much as the atoms before it determine.
+    Lacks { node: NodeId, pattern: Pattern, head: Pattern, later: Vec<Pattern> },
     /// The search was given up, so there may be further branches.
     TooLarge,
 }
@@ -111,6 +112,14 @@ impl Program {
     ) -> Vec<Branch<O::Row>> {
         let search = Search::new(self, rule, me, observations);
         Search { blockers: Some(Vec::new()), ..search }.run_for(head)
+    }
+
+    /// A rule's head with its constants alone, if one of those is in the value.
+    pub fn state_of(&self, rule: &Explanation) -> Option<Pattern> {
+        let (head, mut env) = (&rule.head, Env::default());
+        env.start(NodeId(0), &rule.body.constants);
+        let state = head.pattern(self.table_at(head.space), head.given(rule.body.known), &env);
+        (state.keys_only() != state).then_some(state)
     }
 
     /// The keys at node `me` for which a rule may read the tuple `cause` of node `holder`.
@@ -169,6 +178,10 @@ impl Explanation {
     /// Whether the plain atom at a `place` has `_` for a column.
     pub fn ignores(&self, place: usize, column: usize) -> bool {
         self.body.atoms[place].terms.get(column).is_some_and(|it| it.1.is_none())
+    }
+
+    pub fn reads_other_nodes(&self) -> bool {
+        self.places.iter().any(|place| self.body.known >> place & 1 == 0)
     }
 
     /// Whether it reads a table at another node or, if not `remotely`, at its own.
@@ -289,7 +302,11 @@ impl<'a, O: Observations> Search<'a, O> {
             self.env.cut(height);
         }
         if !any {
-            self.branches.push(Branch::Lacks { node, pattern });
+            let later = body.atoms.iter().zip(places).skip(at + 1);
+            let later = later.filter(|it| self.blockers.is_some() && body.known >> it.1 & 1 == 1);
+            let later = later.map(|(atom, _)| self.pattern(atom, bound)).collect();
+            let head = self.pattern(head, bound);
+            self.branches.push(Branch::Lacks { node, pattern, head, later });
             self.branches.extend(self.blocked());
         }
     }

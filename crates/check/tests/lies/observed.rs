@@ -9,6 +9,7 @@ mod holds;
 mod incidents;
 mod lab;
 mod meanings;
+mod obstacles;
 mod triggers;
 
 use inquest_check::answer::{Basis, Outcome, Status};

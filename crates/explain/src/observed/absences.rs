@@ -11,6 +11,7 @@ use inquest_sealed::answer::Outcome;
 use itertools::Itertools;
 
 use super::Inquiry;
+use super::alternatives::{Keys, Ways};
 use super::pending::Update;
 use super::reading::{Lifetime, NodeObservation};
 use super::trials::Support;
@@ -19,7 +20,7 @@ use super::trials::Support;
 const MAX_CHANGES_SINCE_ORIGIN: usize = 16;
 
 /// What keeps the tuple away, and the cause of that if it is known.
-type Obstacle = (Outcome, Option<usize>);
+pub(super) type Obstacle = (Outcome, Option<usize>);
 
 impl<'w> Inquiry<'_, 'w> {
     pub fn explain_absence(&mut self, node: NodeId, pattern: &Pattern) {
@@ -37,13 +38,18 @@ impl<'w> Inquiry<'_, 'w> {
         }
         while at < self.graph.vertices.len() && self.has_room(at) {
             if let Id::Absent(node, lacked) = self.graph.vertices[at].id.clone() {
-                let own = self.obstacles(at, node, &lacked);
+                let own = self.standing_obstacles(at, node, &lacked);
                 beside.extend(
                     own.iter().filter(|_| self.only_lets_pass(&lacked, pattern)).map(|it| it.1),
                 );
                 obstacles.extend(own);
             }
             at += 1;
+            if at == self.graph.vertices.len() && obstacles.is_empty() {
+                for (under, (node, lacked)) in std::mem::take(&mut self.unopened) {
+                    self.absence(node, &lacked, Some(under));
+                }
+            }
         }
         // Of several obstacles, the one that took the tuple away comes first.
         let (mut has_stood, suspects) = (false, self.suspects.len());
@@ -199,7 +205,21 @@ impl<'w> Inquiry<'_, 'w> {
         obstacles
     }
 
-    /// Adds the absences that one rests on, and returns the obstacles at it.
+    /// Adds the absences that one rests on, and returns the obstacles at it. What took the tuple away and has been
+    /// lifted since gives way to a switch that keeps it away.
+    fn standing_obstacles(&mut self, at: usize, node: NodeId, pattern: &Pattern) -> Vec<Obstacle> {
+        let mut obstacles = self.obstacles(at, node, pattern);
+        let removals = self.removals(at, node, pattern);
+        let switches = self.switches(at, &(node, pattern.clone()), &removals);
+        let switches = self.in_the_way(at, &switches, Outcome::Filtered);
+        if !switches.is_empty() {
+            obstacles.retain(|it| it.1.is_none_or(|cause| !self.was_lifted_under(at, cause)));
+        }
+        let outcome = if removals.is_empty() { Outcome::Filtered } else { Outcome::Withdrawn };
+        obstacles.extend(switches.into_iter().map(|(_, cause)| (outcome, cause)));
+        obstacles
+    }
+
     fn obstacles(&mut self, at: usize, node: NodeId, pattern: &Pattern) -> Vec<Obstacle> {
         let (to, keys) = (self.scope.to, pattern.keys_only());
         let standing = self.covered(node, pattern, to, to, Some(at));
@@ -208,14 +228,14 @@ impl<'w> Inquiry<'_, 'w> {
         let removals = self.removals(at, node, pattern);
         self.graph.check_observed(at);
         if let Some(ended) = self.end_of_attempt(at, node, pattern, !removals.is_empty()) {
-            return vec![ended];
+            return ended;
         }
 
         if self.follow_former_matches(at, node, pattern, &removals) {
             return Vec::new();
         }
 
-        let (mut obstacles, mut failed) = (Vec::new(), Vec::new());
+        let (mut obstacles, mut failed, asked) = (Vec::new(), Vec::new(), (node, pattern.clone()));
         let (mut is_lacking, mut has_grounds, mut begins_here) = (false, false, false);
         for rule in self.grounding(&keys) {
             if rule.is_origin() {
@@ -226,11 +246,13 @@ impl<'w> Inquiry<'_, 'w> {
             }
             let (lacked, mut due, mut blockers) = (is_lacking, None, Vec::new());
             let mut fails = Vec::new();
-            for branch in self.hindrances(rule, node, pattern, to, Some(at)) {
+            let Ways { branches, open, has_unopened } = self.ways_to(at, rule, &asked);
+            is_lacking |= has_unopened && !has_grounds;
+            for branch in branches {
                 match branch {
                     Branch::Holds { rows, .. } => due = due.or(Some(rows)),
                     _ if has_grounds => {}
-                    Branch::Lacks { node, pattern } => {
+                    Branch::Lacks { node, pattern, .. } => {
                         is_lacking = true;
                         self.absence(node, &pattern, Some(at));
                     }
@@ -249,6 +271,16 @@ impl<'w> Inquiry<'_, 'w> {
                 obstacles.extend(self.in_the_way(at, &blockers, Outcome::Filtered));
             }
             failed.extend(fails.into_iter().map(|row| (row, rule)));
+            // A ground that stands in vain hides none that is missing beside it.
+            let mut missing = Vec::new();
+            for ground in open.iter().filter(|_| keys == *pattern && !has_grounds && !lacked) {
+                let mut own = if due.is_some() { self.lacked_keys(at, ground) } else { Vec::new() };
+                let mut lost = self.lost_keys(at, (rule, &asked), ground);
+                lost.retain(|it| own.iter().all(|own| own.common_keys(it).is_none()));
+                own.append(&mut lost);
+                missing.extend(own.into_iter().map(|it| (ground.0, it)));
+            }
+            missing.iter().for_each(|(node, lacked)| _ = self.absence(*node, lacked, Some(at)));
             // A later rule is another way to the tuple, and says nothing while the first is blocked.
             if let Some(rows) =
                 due.filter(|_| !std::mem::replace(&mut has_grounds, true) && !lacked)
@@ -256,6 +288,7 @@ impl<'w> Inquiry<'_, 'w> {
                 let ended =
                     other.map(|it| self.whole(it)).into_iter().chain(removals.iter().copied());
                 let ended = ended.max_by_key(NodeObservation::order);
+                let ended = ended.filter(|&it| !self.went_with(at, it, &missing));
                 obstacles.push(self.withheld(at, node, &rows, ended));
                 // It does pass its grounds on, and nothing says that it would do so with the asked value.
                 let has_other = ended.is_none() && standing.iter().any(|it| it.end.is_none());
@@ -285,6 +318,17 @@ impl<'w> Inquiry<'_, 'w> {
             }
         }
         obstacles
+    }
+
+    /// Whether a tuple `ended` with one of some grounds. That says nothing of why it does not take another.
+    fn went_with(&mut self, at: usize, ended: NodeObservation<'w>, grounds: &[Keys]) -> bool {
+        let trigger = |this: &mut Self| this.trace(ended, at).swap_remove(0).account.trigger;
+        let is_among = |it: NodeObservation| {
+            grounds
+                .iter()
+                .any(|(node, keys)| *node == it.node && keys.matches_key(it.it.tuple.key()))
+        };
+        !grounds.is_empty() && self.aside(trigger).is_some_and(is_among)
     }
 
     /// If a lacking ground may have any of several keys, and some of those once had the asked value, only
@@ -452,7 +496,7 @@ impl<'w> Inquiry<'_, 'w> {
             .collect()
     }
 
-    fn cause_of_obstacle(&mut self, at: usize, start: NodeObservation<'w>) -> Option<usize> {
+    pub fn cause_of_obstacle(&mut self, at: usize, start: NodeObservation<'w>) -> Option<usize> {
         let start = self.whole(start);
         // It is in the way, whatever gave it before the feed began.
         if start.it.stamp.is_found {

@@ -52,7 +52,7 @@ impl<'w> Inquiry<'_, 'w> {
                     return None;
                 }
                 Branch::Fails { on } => causes.extend(on.iter().map(|it| it.start)),
-                Branch::Lacks { node, pattern } => {
+                Branch::Lacks { node, pattern, .. } => {
                     let came = self.standing(node, &pattern.keys_only(), to).into_iter();
                     causes
                         .extend(came.map(|it| it.start).filter(|it| pattern.matches(&it.it.tuple)));

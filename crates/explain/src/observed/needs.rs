@@ -33,9 +33,9 @@ impl<'w> Loss<'w> {
 }
 
 /// One key has an earlier value again.
-struct Restored<'a, 'w, O> {
-    seen: &'a mut O,
-    value: Lifetime<'w>,
+pub(super) struct Restored<'a, 'w, O> {
+    pub seen: &'a mut O,
+    pub value: Lifetime<'w>,
 }
 
 /// One key blocks nothing.
@@ -265,7 +265,7 @@ impl<'w> Inquiry<'_, 'w> {
 
     /// Whether the trail of a change comes to the vertex `at`, or to one that rests on it. A feed
     /// may see such an effect first.
-    fn follows_from(&mut self, at: usize, change: NodeObservation<'w>) -> bool {
+    pub fn follows_from(&mut self, at: usize, change: NodeObservation<'w>) -> bool {
         let change = self.whole(change);
         let steps = self.peek(|this| this.trace(change, at)).into_iter().map(|it| it.change);
         let met = steps.filter_map(|it| self.graph.index_of(&Id::Record(it.node, it.it.position)));

@@ -173,7 +173,7 @@ impl<'w> Inquiry<'_, 'w> {
                             way.blocks.extend(rows);
                         }
                     }
-                    Branch::Lacks { node, pattern } => way.lacks.push((node, pattern)),
+                    Branch::Lacks { node, pattern, .. } => way.lacks.push((node, pattern)),
                     Branch::Holds { .. } | Branch::TooLarge => {}
                 }
             }

@@ -43,6 +43,9 @@ impl<'w> Inquiry<'_, 'w> {
         }
         self.found.causes.extend(origins.into_iter().filter(|_| stale.is_empty()));
         self.found.outcome = Some(outcome);
+        let known = self.graph.vertices.len();
+        self.follow_backups(root, &held, pattern);
+        self.found.causes.extend(self.origins().into_iter().filter(|&at| at >= known));
     }
 
     /// The window's last change that took a match away.
@@ -148,7 +151,7 @@ impl<'w> Inquiry<'_, 'w> {
                 around.run(node, |program, seen| program.hindrances(rule, node, &tuple, seen))
             {
                 match branch {
-                    Branch::Lacks { node, pattern } => {
+                    Branch::Lacks { node, pattern, .. } => {
                         for last in self.last_of_each(node, &pattern.keys_only(), by, under) {
                             changes.extend(self.end_of_match(under, last, &pattern));
                         }

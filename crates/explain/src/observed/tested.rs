@@ -1,11 +1,12 @@
 //! Which root causes have passed their test. `docs/causes.md` says what that is.
 //!
 //! Besides the marked ones, these are untested: an absence whose grounds all stood, with the edits since the tuple
-//! last came; a change that was undone or replaced, or whose tuple a condition would refuse anyway; and the loss
-//! of a backup that the key never held.
+//! last came; a change that was undone or replaced, or whose tuple a condition would refuse anyway; and a
+//! backup that the key never held. The searches only nominate, and the passes here alone say what is tested.
 
 use foldhash::HashSet;
-use inquest_proof::Body;
+use inquest_proof::{Body, Id};
+use inquest_rules::explain::Claim;
 use inquest_sealed::answer::Basis;
 
 use super::Inquiry;
@@ -44,6 +45,50 @@ impl Inquiry<'_, '_> {
         }
     }
 
+    /// Whether the trigger of a vertex no longer stood at the window's end. That does not count if the feed cites
+    /// it, or if its own effects ended it, as the end of a session does the leak that closed it.
+    fn has_lifted_trigger(&mut self, at: usize) -> Option<bool> {
+        let basis = self.found.bases.get(&at).filter(|it| it.0 != Basis::Cited);
+        let trigger = basis.and(self.graph.vertices[at].trigger)?;
+        let (effect, cause) = (self.observation(at)?, self.observation(trigger)?);
+        let (key, to) = (self.program.pattern_of_key(cause.it.tuple.key())?, self.scope.to);
+        let now = self.aside(|this| this.last(cause.node, &key, to, None)).pop()?;
+        let [then, value] = [cause, now].map(|it| it.it.present.then_some(&it.it.tuple));
+        (now.it.position > cause.it.position && value != then).then_some(())?;
+        // A further value of a ground may do what the first did.
+        let mut rules =
+            self.rules(effect.it.tuple.table()).filter(|it| it.1.claim == Claim::RestsOn);
+        let is_ground = rules.any(|it| it.1.reads(key.table(), cause.node != effect.node));
+        let is_lifted = !is_ground || then.is_none() || value == cause.it.before.as_ref();
+        Some(is_lifted && !self.follows_from(trigger, now))
+    }
+
+    /// Whether each trail from an absence to a `cause` has a trigger that was lifted.
+    pub fn was_lifted_under(&mut self, absence: usize, cause: usize) -> bool {
+        let mut trails = Vec::new();
+        for &start in &self.graph.vertices[absence].next {
+            let trail = std::iter::successors(Some(start), |&at| self.graph.vertices[at].trigger);
+            let trail = Vec::from_iter(trail.take(self.graph.vertices.len()));
+            trails
+                .extend(trail.iter().position(|&at| at == cause).map(|end| trail[..end].to_vec()));
+        }
+        let is_lifted =
+            |trail: &Vec<usize>| trail.iter().any(|&at| self.has_lifted_trigger(at) == Some(true));
+        !trails.is_empty() && trails.iter().all(is_lifted)
+    }
+
+    /// An obstacle is one that stood at the time asked about.
+    fn doubt_lifted(&mut self) {
+        let is_absent = |it: usize| matches!(self.graph.vertices[it].id, Id::Absent(..));
+        if self.graph.root.is_some_and(is_absent) {
+            for at in 0..self.graph.vertices.len() {
+                let is_lifted = self.has_lifted_trigger(at) == Some(true);
+                let trigger = self.graph.vertices[at].trigger.filter(|_| is_lifted);
+                self.found.unproven.extend(trigger.map(|it| (at, it)));
+            }
+        }
+    }
+
     /// The vertices through which no cause passes: only time speaks for their triggers, or a gap hides those.
     pub fn guesses(&self) -> HashSet<usize> {
         let unknown = self.found.bases.iter().filter(|it| it.1.0 == Basis::Unknown).map(|it| it.0);
@@ -53,6 +98,7 @@ impl Inquiry<'_, '_> {
     /// A cause has passed if it needs no cause itself, and if links that are no guesses lead to it.
     pub fn test_causes(&mut self) {
         self.doubt_obstacles();
+        self.doubt_lifted();
         let found = &self.found;
         let guesses = self.guesses();
         let starts = self.graph.starts.iter().filter(|it| !found.passing.contains(it));

@@ -5,7 +5,7 @@ use super::*;
 const DEFAULT: &str = "0.0.0.0/0";
 
 impl Lab {
-    fn link(&mut self, one: usize, other: usize) {
+    pub(super) fn link(&mut self, one: usize, other: usize) {
         for (one, other) in [(one, other), (other, one)] {
             self.find(one, &format!("neighbor(r-{other}, r-{other}, r-{one})"));
             self.see(one, &format!("session(r-{other}, up)"));
@@ -13,13 +13,13 @@ impl Lab {
     }
 
     /// An UPDATE, as both ends see it. An empty path withdraws.
-    fn tell(&mut self, prefix: &str, (from, to): (usize, usize), path: &[u32]) {
+    pub(super) fn tell(&mut self, prefix: &str, (from, to): (usize, usize), path: &[u32]) {
         let (sign, values) = (sign(!path.is_empty()), values(from, path));
         self.see(from, &format!("{sign}sent({prefix}, r-{to}, 0, {values})"));
         self.see(to, &format!("{sign}heard({prefix}, r-{from}, 0, {values})"));
     }
 
-    fn select(&mut self, prefix: &str, node: usize, via: usize, path: &[u32]) {
+    pub(super) fn select(&mut self, prefix: &str, node: usize, via: usize, path: &[u32]) {
         self.see(node, &format!("route({prefix}, {})", values(via, path)));
     }
 
@@ -28,21 +28,21 @@ impl Lab {
     }
 
     /// `by` closes its session with `peer`, which ends these announcements of [`PREFIX`].
-    fn shut(&mut self, by: usize, peer: usize, ways: &[(usize, usize)]) {
+    pub(super) fn shut(&mut self, by: usize, peer: usize, ways: &[(usize, usize)]) {
         self.see(by, &format!(r#"session(r-{peer}, "closed here")"#));
         self.see(peer, &format!(r#"session(r-{by}, "closed by the peer")"#));
         ways.iter().for_each(|&way| self.tell(PREFIX, way, &[]));
     }
 
     /// A new configuration, with a statement that cites it.
-    fn edit(&mut self, node: usize, statement: &str) {
+    pub(super) fn edit(&mut self, node: usize, statement: &str) {
         let (seen, config) = (self.stage.now, self.stage.pattern("config"));
-        self.give(node, Stamp { seen, ..Stamp::default() }, "config(edited)");
+        self.give(node, Stamp { seen, ..Stamp::default() }, &format!("config(edit{})", seen.0));
         let cites = [(id(node), config.prefix().into())].into_iter().collect();
         self.give(node, Stamp { seen, is_found: false, cites }, statement);
     }
 
-    fn why_route(&mut self, node: usize, prefix: &str) -> Answer {
+    pub(super) fn why_route(&mut self, node: usize, prefix: &str) -> Answer {
         let pattern = self.stage.pattern(&format!("route({prefix})"));
         self.ask(Subject::Burst { node: id(node), pattern })
     }

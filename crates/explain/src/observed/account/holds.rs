@@ -266,7 +266,7 @@ impl<'w> Search<'_, '_, 'w> {
         self.inquiry.aside(|this| {
             let lacked =
                 this.hindrances(rule, node, &key, at, None).into_iter().flat_map(|it| match it {
-                    Branch::Lacks { node, pattern } => {
+                    Branch::Lacks { node, pattern, .. } => {
                         this.last(node, &pattern.keys_only(), at, None)
                     }
                     _ => Vec::new(),
