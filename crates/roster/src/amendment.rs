@@ -133,7 +133,7 @@ impl From<Amendment> for Wire {
             Format::Second => Rest::LogEnds(changes.program, notes.log_ends),
             Format::Third => Rest::Notes(changes.program, notes),
             Format::Fourth => Rest::Branches(changes.program, notes.clone(), notes.branches),
-            Format::Fifth => match notes.clone() {
+            Format::Fifth | Format::Sixth => match notes.clone() {
                 Notes { branches, cuts, archive: None, .. } => {
                     Rest::Cuts(changes.program, notes, branches, cuts)
                 }

@@ -42,6 +42,8 @@ pub enum Format {
     /// No release up to 0.5.0 reads it. It adds [cuts](crate::Cut), and switches on the formats of
     /// seals and logs that those do not read.
     Fifth = 5,
+    /// No release up to 0.6.0 reads it. It switches on the records that those would call lies.
+    Sixth = 6,
 }
 
 #[derive(Debug)]
@@ -84,7 +86,9 @@ pub enum RosterError {
 
 impl Format {
     /// That of a new or upgraded cluster, and the last that this release reads.
-    pub const LATEST: Self = Self::Fifth;
+    pub const LATEST: Self = Self::Sixth;
+    const NEWEST_FIRST: [Self; 6] =
+        [Self::Sixth, Self::Fifth, Self::Fourth, Self::Third, Self::Second, Self::First];
 }
 
 impl Rosters {
@@ -364,8 +368,7 @@ impl Rosters {
     ) -> Result<(), RosterError> {
         let (version, last) = (roster.version, self.versions.last());
         let changes = last.map(|last| Changes::between(&last.roster, &roster));
-        let all = [Format::Fifth, Format::Fourth, Format::Third, Format::Second, Format::First];
-        let (format, fingerprint) = all
+        let (format, fingerprint) = Format::NEWEST_FIRST
             .into_iter()
             .filter(|&format| notes.format() <= format)
             .filter(|&format| last.map_or(format != Format::Fourth, |last| last.format <= format))

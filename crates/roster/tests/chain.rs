@@ -265,7 +265,7 @@ fn eras_and_doubts_are_signed_and_travel_with_their_version() {
 
 #[test]
 fn no_doubts_can_be_added_to_a_version_that_was_signed_without_any() {
-    for format in [Format::First, Format::Second, Format::Third, Format::Fifth] {
+    for format in [Format::First, Format::Second, Format::Third, Format::Fifth, Format::Sixth] {
         let first = founded(format, 0..4);
         let text = first.extended_in(format, &root(), next(&first, |_| {})).unwrap().to_json();
         for (at, _) in text.match_indices("\"signature\"") {
@@ -279,7 +279,7 @@ fn no_doubts_can_be_added_to_a_version_that_was_signed_without_any() {
 
 #[test]
 fn a_first_version_keeps_its_format_and_takes_no_cuts() {
-    for format in [Format::Third, Format::Fifth] {
+    for format in [Format::Third, Format::Fifth, Format::Sixth] {
         let text = founded(format, 0..4).to_json();
         assert_eq!(Rosters::from_json(&text).unwrap().format(), format);
         let cuts = r#""cuts": [{"node": 0, "end": 1, "version": 0}], "signature""#;

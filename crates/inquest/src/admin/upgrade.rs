@@ -28,7 +28,7 @@ pub async fn upgrade(dir: &Dir, presence: Presence) -> Result<Outcome> {
     let root = Root::take(dir)?;
     let mut survey = Survey::take(dir).await?;
     let base = survey.rosters.clone();
-    let mut reachable = [Format::LATEST, Format::Third].into_iter();
+    let mut reachable = [Format::LATEST, Format::Fifth, Format::Third].into_iter();
     let reachable = reachable.find(|&format| hindrance(&survey, format, presence).is_none());
     let mut format = reachable.unwrap_or(Format::Second);
     let mut hindrance = hindrance(&survey, Format::LATEST, presence);

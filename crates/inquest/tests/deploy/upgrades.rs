@@ -96,7 +96,7 @@ fn a_roster_moves_to_the_latest_format_only_on_request_and_once_no_old_node_runs
 }
 
 #[test]
-fn the_fifth_format_waits_for_the_last_node_of_0_5_0_and_keeps_the_doubts_in_force() {
+fn each_later_format_waits_for_the_last_older_node_and_keeps_the_doubts_in_force() {
     let mut site = Site::running_in_the_second_format(5);
     let (at, rosters) = (site.sealed_now(), site.dir.rosters().unwrap());
     let key = read_key(&site.dir.key_path("r-0")).unwrap();
@@ -112,7 +112,14 @@ fn the_fifth_format_waits_for_the_last_node_of_0_5_0_and_keeps_the_doubts_in_for
     drop(old);
     site.start("r-4");
     site.await_ready("r-4");
-    assert_eq!([upgrade(&site), upgrade(&site)], [(Format::Fifth, 2); 2]);
+    let old = downgrade(&mut site, "r-4", Format::Fifth);
+    site.command(&["roster", "upgrade"]).output().unwrap();
+    assert_eq!(site.dir.rosters().unwrap().format(), Format::Fifth);
+
+    drop(old);
+    site.start("r-4");
+    site.await_ready("r-4");
+    assert_eq!([upgrade(&site), upgrade(&site)], [(Format::Sixth, 3); 2]);
     assert_eq!(site.dir.rosters().unwrap().doubts(), third.doubts());
     site.put("r-4", "originate(10.4.0.0/16)");
 }
@@ -181,7 +188,7 @@ fn only_a_recovery_moves_a_halted_cluster_past_the_second_format() {
     });
     assert_eq!(upgrade(&site), (Format::Second, 0));
     site.recover(&notaries);
-    assert_eq!(upgrade(&site), (Format::Fifth, 1));
+    assert_eq!(upgrade(&site), (Format::LATEST, 1));
     site.sealed_now();
     assert_eq!(site.run(&["get", "r-7", "originate(_)"])["tuples"][0], "originate(10.4.0.0/16)");
 }

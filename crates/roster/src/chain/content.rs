@@ -11,9 +11,11 @@ const CHANGES_AND_ENDS: &str = "roster changes and log ends";
 const THIRD_FOUNDING: &str = "first roster, format 3";
 const FOUNDING_WITH_RACKS: &str = "first roster and racks";
 const FIFTH_FOUNDING: &str = "first roster, format 5";
+const SIXTH_FOUNDING: &str = "first roster, format 6";
 const THIRD_CHANGES: &str = "roster changes, format 3";
 const FOURTH_CHANGES: &str = "roster changes, format 4";
 const FIFTH_CHANGES: &str = "roster changes, format 5";
+const SIXTH_CHANGES: &str = "roster changes, format 6";
 const CHANGES_AND_ARCHIVE: &str = "roster changes and archive";
 
 impl Rosters {
@@ -50,6 +52,9 @@ impl Rosters {
         } else if let Some(bytes) = of_kind(CHANGES_AND_ARCHIVE) {
             let (previous, changes, notes, branches, cuts, archive) = decode(bytes).ok()?;
             (previous, changes, Notes { branches, cuts, archive: Some(archive), ..notes })
+        } else if let Some(bytes) = of_kind(SIXTH_CHANGES) {
+            let (previous, changes, notes, branches, cuts, archive) = decode(bytes).ok()?;
+            (previous, changes, Notes { branches, cuts, archive, ..notes })
         } else {
             let (previous, changes, log_ends): (_, Option<Changes>, _) =
                 decode(of_kind(CHANGES_AND_ENDS)?).ok()?;
@@ -68,6 +73,11 @@ impl Rosters {
     ) -> (&'static str, Vec<u8>) {
         let log_ends = &notes.log_ends;
         match (format, changes) {
+            (Format::Sixth, None) => (SIXTH_FOUNDING, encode(&(self.root, next, &notes.racks))),
+            (Format::Sixth, Some(changes)) => {
+                let Notes { branches, cuts, archive, .. } = notes;
+                (SIXTH_CHANGES, encode(&(previous, changes, notes, branches, cuts, archive)))
+            }
             (Format::Fifth, None) => (FIFTH_FOUNDING, encode(&(self.root, next, &notes.racks))),
             (Format::Third | Format::Fourth, None) if !notes.racks.is_empty() => {
                 (FOUNDING_WITH_RACKS, encode(&(self.root, next, &notes.racks)))
