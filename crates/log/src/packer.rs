@@ -130,6 +130,11 @@ impl Packer {
         Ok(packer)
     }
 
+    /// See [`Header::origin`].
+    pub fn origin(&self) -> Position {
+        self.index.origin
+    }
+
     /// Extends a head of which no page is left. Push `Entry::Lost` first.
     pub fn after_loss(head: &Head) -> Self {
         Self::without_state(head, Peaks::after_loss(head))

@@ -19,7 +19,10 @@ impl Entry {
         out: &mut Vec<Event>,
     ) {
         match self {
-            Self::Event { event: Event { tuple, present, cause }, .. } => match *cause {
+            Self::Event { event: event @ Event { tuple, present, cause }, .. } => match *cause {
+                Cause::Input if program.is_kept_choice(event) => {
+                    drop(engine.keep_choice(at, tuple.clone(), out))
+                }
                 Cause::Input => drop(engine.input(at, tuple.clone(), *present, out)),
                 Cause::Choice { .. } => drop(engine.choose(at, tuple.clone(), *present, out)),
                 Cause::Receive { sent_at } => {

@@ -95,6 +95,7 @@ pub struct Scene<'a> {
 pub enum Step<'a> {
     Input { tuple: &'a Tuple, present: bool },
     Choice { tuple: &'a Tuple, present: bool },
+    KeptChoice(&'a Tuple),
     Receive(&'a Message),
     Reset { peer: NodeId },
     Flush,
@@ -113,6 +114,7 @@ impl Step<'_> {
         match *self {
             Self::Input { tuple, present } => engine.input(at, tuple.clone(), present, out)?,
             Self::Choice { tuple, present } => engine.choose(at, tuple.clone(), present, out)?,
+            Self::KeptChoice(tuple) => engine.keep_choice(at, tuple.clone(), out)?,
             Self::Receive(Message { tuple, present, sent_at }) => {
                 engine.receive(at, tuple.clone(), *present, *sent_at, out);
             }

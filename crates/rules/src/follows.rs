@@ -94,6 +94,15 @@ impl Program {
         }
     }
 
+    /// Whether it gives a valid choice [without causes](crate::Engine::keep_choice). Such an event does not
+    /// [follow](Self::follows), and only a loss excuses it.
+    pub fn is_kept_choice(&self, Event { tuple, present, cause }: &Event) -> bool {
+        *cause == Cause::Input
+            && *present
+            && self.table(tuple.table()).is_some_and(|it| it.kind == Kind::Choice)
+            && self.validate(tuple, true).is_ok()
+    }
+
     /// False if `rule` cannot give `tuple` from a support that has `cited` in it, whatever the rest is.
     pub fn may_rest_on(&self, me: NodeId, tuple: &Tuple, rule: RuleId, cited: &Tuple) -> bool {
         let whole = [&[cited.space()], cited.columns()].concat();

@@ -176,6 +176,15 @@ fn still_stood_holds_a_choice_to_what_must_be_absent() {
 }
 
 #[test]
+fn a_choice_without_causes_is_a_lie_in_a_log_that_has_had_no_loss() {
+    let mut stage = Stage::new(&[]);
+    let (tuple, cause) = (stage.tuple("finish(j, t, 1)"), inquest_rules::Cause::Input);
+    let choice = stage.forge(0, inquest_rules::Event { tuple, present: true, cause });
+    stage.close(1_000);
+    assert_eq!(stage.why_event(0, choice).named(), ["r-0 does-not-follow"]);
+}
+
+#[test]
 fn an_input_that_does_not_fit_its_table_names_its_node_in_a_list() {
     let mut stage = Stage::converged(&[(0, 1, 1)]);
     let link = stage.tuple("link(r-2, 1)");

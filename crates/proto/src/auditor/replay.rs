@@ -215,6 +215,12 @@ impl Steps {
         if let Some(program) = program {
             opener.entry.run(engine, (prover.view.node(), program), at, out);
         }
+        let (rosters, node) = (prover.view.cluster.rosters(), prover.view.node());
+        if opener.entry.event().is_some_and(|it| engine.program().is_kept_choice(it))
+            && !rosters.lets_keep_choices(node, info.roster_version, info.origin > 0)
+        {
+            prover.try_claims([Claim::DoesNotFollow { position: at }]);
+        }
         // The engine logs an invalid message too, without effects.
         if let (1, Some(event)) = (out.len(), opener.entry.event())
             && matches!(event.cause, Cause::Receive { .. })

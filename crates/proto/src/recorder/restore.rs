@@ -57,8 +57,8 @@ impl Recorder {
     /// Resumes or resets every link. The caller then [closes](Recorder::close) the incarnation's first block.
     ///
     /// Also gives the span of a loss, which the caller must admit in the seal. As a rule the log admits
-    /// it too. But a choice outlives its causes, and cannot be logged again without them, so a node that
-    /// has one keeps its state. So does one whose inputs do not fit in one block.
+    /// it too. But a choice that has outlived its causes would lose them, so a node that has one keeps its
+    /// state if it can. So does one whose inputs do not fit in one block.
     pub fn restore(identity: Identity, past: Past, now: Moment) -> Read<(Self, Option<LostSpan>)> {
         let (past, is_false) = past.vetted(&identity)?;
         let intact = match &past {
@@ -73,16 +73,19 @@ impl Recorder {
             }
             Past::Lost { head, .. } => Some(span(Time(0), head)),
         };
-        let (recorder, refused) = Self::rebuild(identity.clone(), past, now)?;
+        let (recorder, refused) = Self::rebuild(identity.clone(), (past, is_false), now)?;
         if let Some((log, journal)) =
             intact.filter(|_| !refused.is_empty() || recorder.has_remnants())
         {
-            let (kept, _) = Self::rebuild(identity.clone(), Past::Kept { log, journal }, now)?;
+            let (kept, _) =
+                Self::rebuild(identity.clone(), (Past::Kept { log, journal }, false), now)?;
             if !kept.is_halted() {
                 return Ok((kept, lost));
             }
         }
-        for choice in refused {
+        for choice in
+            refused.into_iter().filter(|it| recorder.scribe.engine.get(it.key()).is_none())
+        {
             let choice = identity.cluster.latest_program().show(&choice, identity.cluster.roster());
             tracing::warn!(
                 "no input allows {choice} any more; it returns once the rules do, unless a client \
@@ -92,8 +95,12 @@ impl Recorder {
         Ok((recorder, lost))
     }
 
-    /// Also gives what could not be given again after a loss.
-    fn rebuild(identity: Identity, past: Past, now: Moment) -> Read<(Self, Vec<Tuple>)> {
+    /// Also gives the choices that the rules did not allow again after a loss.
+    fn rebuild(
+        identity: Identity,
+        (past, is_false): (Past, bool),
+        now: Moment,
+    ) -> Read<(Self, Vec<Tuple>)> {
         let latest = identity.cluster.roster().version;
         let version = match &past {
             Past::Cut { log, .. } => version_after(log, &[])?,
@@ -175,12 +182,12 @@ impl Recorder {
             }
             Past::Cut { operator, journal, .. } => {
                 recorder.recall_owed(owed_since);
-                let refused = recorder.admit_loss(now, inputs, operator);
+                let refused = recorder.admit_loss(now, inputs, (operator, is_false));
                 recorder.carry_owed(&journal);
                 refused
             }
             Past::Holed { remnants, operator, .. } | Past::Lost { remnants, operator, .. } => {
-                recorder.admit_loss(now, remnants, operator)
+                recorder.admit_loss(now, remnants, (operator, false))
             }
         };
         assert!(recorder.scribe.time >= recorder.head().closed, "log time never goes back");

@@ -59,6 +59,8 @@ pub(super) struct LogWriter {
     pub has_unfit_rules: bool,
     /// Set by each block that has a snapshot, or tried one.
     pub has_new_snapshot: bool,
+    /// Whether the log has an [`Entry::Lost`].
+    pub has_admitted_loss: bool,
 }
 
 /// Borrows only the fields that a scene needs, so that the engine can be lent beside it.
@@ -98,6 +100,7 @@ impl LogWriter {
             conduct,
             engine,
             step: packer.next_position(),
+            has_admitted_loss: packer.origin() > 0,
             packer: Packing::new(packer, tuning.aside),
             inline_records: tuning.inline_records,
             version,
@@ -151,8 +154,10 @@ impl LogWriter {
         note: Option<Box<Note>>,
         spent: Option<&mut Spent>,
     ) -> Result<(), Refused> {
-        let adds =
-            matches!(step, Step::Input { present: true, .. } | Step::Choice { present: true, .. });
+        let adds = !matches!(
+            step,
+            Step::Input { present: false, .. } | Step::Choice { present: false, .. }
+        );
         let (may_overfill, mut unspent) = (spent.is_none(), Spent::default());
         let spent = spent.unwrap_or(&mut unspent);
         let mut attempt = self.begin(Some(Source::Application), adds, *spent);

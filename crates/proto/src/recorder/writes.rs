@@ -15,6 +15,7 @@ use inquest_roster::{Position, Time};
 use inquest_rules::{Engine, Facts, Kind, Refused, TableId, Tuple};
 
 use super::admission::Spent;
+use super::scribe::LogWriter;
 use super::{EARLY_CLOSE_MS, MAX_TICK_RECORDS, Moment, Recorder};
 use crate::app::MAX_NOTE_BYTES;
 use crate::link::Strain;
@@ -166,6 +167,26 @@ impl Recorder {
             false => Step::Input { tuple, present },
         };
         self.scribe.run(&step, note, self.writes.spent.as_mut())
+    }
+
+    /// Gives a write that was taken once before. A choice outlives its causes, so one that the rules no longer allow
+    /// is logged without any, if the caller `may_keep` it and the roster lets it.
+    fn give_again(
+        &mut self,
+        tuple: &Tuple,
+        present: bool,
+        note: Option<Box<Note>>,
+        may_keep: bool,
+    ) -> Result<(), Refused> {
+        let outcome = self.give(tuple, present, note.clone());
+        let LogWriter { cluster, signer, version, has_admitted_loss, .. } = &self.scribe;
+        if matches!(outcome, Err(Refused::Unmet { .. }))
+            && may_keep
+            && cluster.rosters().lets_keep_choices(signer.node, *version, *has_admitted_loss)
+        {
+            return self.scribe.run(&Step::KeptChoice(tuple), note, None);
+        }
+        outcome
     }
 
     /// A drop that names a value takes no other. It is refused, since that value may only have yet to come

@@ -90,7 +90,18 @@ impl Rosters {
 
     /// Those in force under the latest version.
     pub fn doubts(&self) -> &[Doubt] {
-        let latest = self.versions.iter().rev().find_map(|it| it.notes.recovery.as_ref());
-        latest.map_or(&[], |it| &it.doubts)
+        self.doubts_under(self.latest().version)
+    }
+
+    /// Whether a block of `node` under `version` may give choices again without their causes. That takes a loss
+    /// which is on record: one that the log has admitted before, or a doubt about it.
+    pub fn lets_keep_choices(&self, node: NodeId, version: u32, has_admitted_loss: bool) -> bool {
+        self.has_format(version, Format::Sixth)
+            && (has_admitted_loss || self.doubts_under(version).iter().any(|it| it.node == node))
+    }
+
+    fn doubts_under(&self, version: u32) -> &[Doubt] {
+        let mut earlier = self.versions.iter().take(version as usize + 1).rev();
+        earlier.find_map(|it| it.notes.recovery.as_ref()).map_or(&[], |it| &it.doubts)
     }
 }

@@ -156,6 +156,20 @@ impl Engine {
         Ok(())
     }
 
+    /// Gives a choice again whose causes were lost. It is then the node's own word, as an input is.
+    pub fn keep_choice(
+        &mut self,
+        at: Position,
+        tuple: Tuple,
+        out: &mut Vec<Event>,
+    ) -> Result<(), Refused> {
+        let fact = &mut Fact::default();
+        if let Some((tuple, place)) = self.admit(tuple, true, Kind::Choice, fact)? {
+            self.take(at, Event { tuple, present: true, cause: Cause::Input }, place, fact, out);
+        }
+        Ok(())
+    }
+
     /// Always appends the receive, even if it changes nothing. The caller validates the message; an
     /// invalid one has no effects.
     pub fn receive(

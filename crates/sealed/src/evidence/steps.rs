@@ -1,6 +1,6 @@
 //! Claims about one record and the records that it cites. They need no index.
 
-use inquest_log::{Absence, Entry, Read, Record};
+use inquest_log::{Absence, BlockInfo, Entry, Read, Record};
 use inquest_roster::Position;
 use inquest_rules::{Cause, Event};
 use itertools::Itertools;
@@ -48,6 +48,12 @@ pub(super) fn does_not_follow(view: &View, position: Position) -> Found {
         }
         let cause = |position| cited.binary_search(&position).ok().map(|index| &causes[index]);
         let (program, _) = view.rules_at(position)?;
+        if program.is_kept_choice(event) {
+            let BlockInfo { roster_version, origin, .. } = view.log.block_at(position)?;
+            if view.cluster.rosters().lets_keep_choices(view.node(), roster_version, origin > 0) {
+                return Ok(None);
+            }
+        }
         let follows = |event| program.follows(view.node(), event, |at| cause(at)?.entry.event());
         // That it had no such tuple says more than that it names the wrong trigger for it.
         let untriggered = without_trigger(event);

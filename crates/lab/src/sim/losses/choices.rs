@@ -1,6 +1,7 @@
-//! Choices that rest on a peer's word, at a node whose log cannot be rebuilt.
+//! Choices that rest on a peer's word, at a node whose log cannot be rebuilt. In roster format 5 they have to wait.
 
 use inquest_proto::{Author, FormerKeys, Input, Message};
+use inquest_roster::Format;
 use inquest_store::SEGMENT_BLOCKS;
 
 use super::{Fault, Trial};
@@ -100,7 +101,7 @@ fn a_node_signs_no_head_until_its_row_shows_a_loss_that_its_log_does_not() {
 }
 
 fn accept_a_loss_while_the_peer_is_away(meanwhile: Fault) {
-    let mut trial = Trial::of_plain_node(21);
+    let mut trial = Trial::of_plain_node_in(Format::Fifth, 21);
     let (owner, peer) = (trial.owner, trial.bystander());
     trial.world.add_rules(RULES);
     trial.run(5_000);

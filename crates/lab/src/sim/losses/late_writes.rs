@@ -3,15 +3,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use inquest_check::{FaultKind, Question, Scope, Subject};
 use inquest_net::Change;
 use inquest_proto::copies::CopyMessage;
 use inquest_proto::{FormerKeys, Message, Status, Tuning};
-use inquest_roster::NodeId;
+use inquest_roster::{Format, NodeId};
 use inquest_rules::{Tuple, Value};
 use rand::Rng;
 
 use super::{Trial, seeds};
+use crate::sim::asking::{ask_through, everyone};
 use crate::sim::plan::Stop;
+use crate::sim::setup::root_key;
 use crate::sim::truth::sealed_records;
 
 const RULES: &str = "
@@ -106,21 +109,47 @@ fn an_accepted_loss_ends_the_run_of_a_feed() {
     assert!(trial.has_ended_its_run_after(lost));
 }
 
-/// A choice can be logged only with its causes, and after a loss the log starts with no state.
 #[test]
-#[should_panic(expected = "a confirmed choice is gone")]
-fn known_issue_an_accepted_loss_takes_a_choice_that_has_outlived_its_causes() {
+fn a_choice_that_has_outlived_its_causes_stands_after_an_accepted_loss() {
     let mut trial = trial(7, 1);
-    let writes = [("item(1, 0)", true), ("pick(1)", true), ("item(1)", false)];
-    let writes = writes.map(|(text, present)| (text.into(), present));
-    trial.confirm_batch(&mut Model::new(), writes);
+    trial.choose_and_drop_the_cause();
     trial.run(3_000);
     trial.lose_the_last_block();
     trial.run(5_000);
-    let (choice, listed) = (trial.tuple("pick(1)"), &trial.status().conflicts.listed);
-    let stands = trial.sealed_state().contains(&choice);
-    assert!(stands || listed.iter().any(|it| it.other == Some(choice.clone())));
-    assert!(stands, "a confirmed choice is gone");
+    trial.assert_the_choice_stands();
+    trial.restart_owner(Stop::Wipe);
+    trial.write_at_random(&mut Model::new(), 20);
+    trial.run(5_000);
+    trial.assert_the_choice_stands();
+}
+
+#[test]
+fn a_choice_that_has_outlived_its_causes_comes_back_late() {
+    let mut trial = trial(7, 1);
+    let keeper = trial.back_up_before_a_spare();
+    trial.choose_and_drop_the_cause();
+    trial.restore_all_but(keeper);
+    trial.recover();
+    trial.run(5_000);
+    trial.assert_the_choice_stands();
+}
+
+/// A witness of release 0.6.0 would call it a lie.
+#[test]
+fn such_a_choice_is_a_conflict_until_the_roster_is_in_the_sixth_format() {
+    let mut trial = trial_in(Format::Fifth, 7, 1);
+    trial.choose_and_drop_the_cause();
+    trial.run(3_000);
+    trial.lose_the_last_block();
+    trial.run(5_000);
+    let choice = trial.tuple("pick(1)");
+    assert_eq!(trial.status().conflicts.listed[0].other, Some(choice.clone()));
+    assert!(!trial.sealed_state().contains(&choice));
+
+    let upgraded = trial.world.cluster.rosters().upgraded(Format::Sixth, &root_key(), None);
+    trial.world.spread(upgraded.unwrap());
+    trial.run(10_000);
+    trial.assert_the_choice_stands();
 }
 
 #[test]
@@ -180,7 +209,11 @@ fn compare_with_the_model(loss: Loss) {
 }
 
 fn trial(seed: u64, max_writes: usize) -> Trial {
-    let mut trial = Trial::of_plain_node(seed);
+    trial_in(Format::LATEST, seed, max_writes)
+}
+
+fn trial_in(format: Format, seed: u64, max_writes: usize) -> Trial {
+    let mut trial = Trial::of_plain_node_in(format, seed);
     let host = trial.world.host(trial.owner);
     (host.late_writes, host.snapshot_floor) = (max_writes, Some(1_024));
     trial.restart_owner(Stop::Kill);
@@ -245,6 +278,31 @@ impl Trial {
         self.world.host(self.owner).application.write(changes, true);
         self.world.wake_application(self.owner);
         self.await_confirmation();
+    }
+
+    fn choose_and_drop_the_cause(&mut self) {
+        let writes = [("item(1, 0)", true), ("pick(1)", true), ("item(1)", false)];
+        self.confirm_batch(&mut Model::new(), writes.map(|(text, present)| (text.into(), present)));
+    }
+
+    #[track_caller]
+    fn assert_the_choice_stands(&self) {
+        let (cluster, seal) = (&self.world.cluster, self.world.history.latest_seal().unwrap());
+        let pattern = cluster.latest_program().parse_pattern("pick(_)", cluster.roster()).unwrap();
+        let ask = |subject| {
+            let scope = Scope { from: seal.horizon(), to: seal.horizon(), lookback_ms: 3_600_000 };
+            let question = Question { subject, scope };
+            let asked = ask_through(cluster, seal, 0, &question, true, &[], everyone(&self.world));
+            asked.filter(|it| it.checks_offline == Some(true)).unwrap().verdict.answer
+        };
+        let node = self.owner;
+        let listed = ask(Subject::Get { node, pattern: pattern.clone() });
+        assert!(listed.complete && listed.tuples.len() == 1, "{listed:#?}");
+        let causes = ask(Subject::Why { node, pattern, change: None });
+        assert!(!causes.complete, "{causes:#?}");
+        assert!(causes.faults.iter().all(|it| it.kind != FaultKind::Lied), "{causes:#?}");
+        assert_eq!(self.status().conflicts.count, 0);
+        self.assert_nobody_lied();
     }
 
     fn await_owner(&mut self) {

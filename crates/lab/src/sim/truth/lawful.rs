@@ -430,6 +430,9 @@ impl<'a> Runner<'a> {
             (Cause::Input, Some(Kind::Input)) | (Cause::Choice { .. }, Some(Kind::Choice)) => {
                 self.set(key, tuple, None)
             }
+            (Cause::Input, Some(Kind::Choice)) if event.present && self.has_lost(position) => {
+                self.set(key, tuple, None)
+            }
             (Cause::Receive { .. }, _) if self.is_belief(&event.tuple) && !self.hears(peer) => {
                 self.run.told.insert(position);
                 self.set(key, tuple, None);
@@ -443,6 +446,13 @@ impl<'a> Runner<'a> {
                 self.believe(peer);
             }
         }
+    }
+
+    /// Whether the node has lost a part of its log, so that a choice may stand without its causes.
+    fn has_lost(&self, position: Position) -> bool {
+        let earlier = self.truth.logs[self.me.index()].within(0..position);
+        self.truth.cluster.rosters().doubts().iter().any(|it| it.node == self.me)
+            || earlier.iter().any(|it| it.entry == Entry::Lost)
     }
 
     /// A withdrawal that arrives after a reset has taken its belief away is still logged.

@@ -1,7 +1,7 @@
 //! Choices that stood before a loss, and that the rules do not allow yet.
 //!
-//! A choice can be logged only with its causes. Those may be beliefs, which peers send again after the
-//! start. So it is tried until the rules allow it, or a client writes its key.
+//! Before roster format 6 a choice can be logged only with its causes, and so can one that a liar has left. Those may
+//! be beliefs, which peers send again after the start. So it is tried until it can be logged, or a client writes its key.
 //!
 //! Meanwhile the log lists it as an [`Unchanged`] write, and any later one of its key takes it off the
 //! list. The list is logged again after each snapshot, since the blocks before that may expire.
@@ -11,7 +11,7 @@ use std::mem::take;
 use std::ops::Range;
 
 use inquest_log::{Key, Log, Note, Read, Record, Unchanged, UnchangedReader};
-use inquest_roster::{Position, Time};
+use inquest_roster::{Position, Signer, Time};
 use inquest_store::LogStore;
 
 use crate::recorder::{Moment, Recorder};
@@ -116,7 +116,10 @@ impl Recorder {
         let mut due: Vec<_> = due.take(MAX_TRIED_AT_ONCE + 1).collect();
         let next = (due.len() > MAX_TRIED_AT_ONCE).then(|| due.pop()).flatten();
         let before = self.scribe.position();
-        due.into_iter().for_each(|choice| self.try_owed(choice));
+        // The list does not say which of them a liar has left.
+        let Signer { rosters, node, .. } = &self.scribe.signer;
+        let may_keep = !rosters.readmits(*node, 0, rosters.latest().version);
+        due.into_iter().for_each(|choice| self.try_owed(choice, may_keep));
         let owed = &mut self.writes.owed;
         match next {
             Some(next) => owed.next_key = Key::from_slice(next.tuple.key()),
@@ -133,8 +136,8 @@ impl Recorder {
         }
     }
 
-    fn try_owed(&mut self, choice: Unchanged) {
-        if self.give(&choice.tuple, true, choice.owed.clone()).is_ok() {
+    fn try_owed(&mut self, choice: Unchanged, may_keep: bool) {
+        if self.give_again(&choice.tuple, true, choice.owed.clone(), may_keep).is_ok() {
             self.list(Unchanged { owed: None, ..choice });
         } else if self.writes.owed.relisted_from.is_some() {
             self.log_pieces(&choice);

@@ -26,6 +26,8 @@ pub(super) struct Remnants {
     note: Option<Box<Note>>,
     /// How many more can bear the note.
     copies_left: usize,
+    /// Whether a liar has written the log. Then a choice stands again only if the rules allow it.
+    is_false: bool,
 }
 
 impl Recorder {
@@ -34,13 +36,14 @@ impl Recorder {
         &mut self,
         now: Moment,
         mut given: Vec<Tuple>,
-        operator: Author,
+        (operator, is_false): (Author, bool),
     ) -> Vec<Tuple> {
         self.scribe.date(now.clock);
-        self.scribe.append(Entry::Lost);
+        self.scribe.has_admitted_loss = self.scribe.append(Entry::Lost) > 0;
         let note = note_of(operator);
         let copies_left = self.scribe.room.block_bytes() / REASONS_SHARE / bytes_of(&note);
-        self.writes.remnants = Remnants { rest: VecDeque::new(), note: Some(note), copies_left };
+        self.writes.remnants =
+            Remnants { rest: VecDeque::new(), note: Some(note), copies_left, is_false };
         given.retain(|tuple| !self.end_lost_run(tuple));
         // What allows a choice may have been changed since, and so come after it.
         loop {
@@ -52,7 +55,7 @@ impl Recorder {
         }
         let (mut rest, mut refused) = (VecDeque::from(given), Vec::new());
         while let Some(tuple) = rest.pop_front_if(|_| self.has_room_for_remnants()) {
-            self.owe_remnant(tuple.clone());
+            self.insist_on_remnant(tuple.clone());
             refused.push(tuple);
         }
         self.trace_writes(!rest.is_empty());
@@ -72,8 +75,8 @@ impl Recorder {
         for _ in 0..GIVEN_IN_A_TURN {
             let has_room = !self.is_halted() && self.has_room();
             let Some(tuple) = self.writes.remnants.rest.pop_front_if(|_| has_room) else { break };
-            if !self.has_traced(tuple.key()) && !self.give_remnant(&tuple) {
-                self.owe_remnant(tuple);
+            if !self.has_traced(tuple.key()) {
+                self.insist_on_remnant(tuple);
             }
         }
         self.writes
@@ -97,11 +100,15 @@ impl Recorder {
         is_taken
     }
 
-    fn owe_remnant(&mut self, tuple: Tuple) {
-        let (first_given, origin) = (Some(self.scribe.time), Some(self.next_origin()));
-        let choice = Unchanged { first_given, origin, ..Unchanged::by_client(tuple, true) };
-        self.owe(choice, self.writes.remnants.note().unwrap_or_default());
+    /// If the rules refuse it, it is kept without causes, or else owed.
+    fn insist_on_remnant(&mut self, tuple: Tuple) {
+        let (note, may_keep) = (self.writes.remnants.note(), !self.writes.remnants.is_false);
         self.writes.remnants.spend(1);
+        if self.give_again(&tuple, true, note.clone(), may_keep).is_err() {
+            let (first_given, origin) = (Some(self.scribe.time), Some(self.next_origin()));
+            let choice = Unchanged { first_given, origin, ..Unchanged::by_client(tuple, true) };
+            self.owe(choice, note.unwrap_or_default());
+        }
     }
 }
 

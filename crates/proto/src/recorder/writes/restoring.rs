@@ -123,7 +123,7 @@ impl Recorder {
         self.writes.owed.cancel(write.tuple.key());
         // Its reason may be longer than it was, and must not take the room of the writes that follow.
         let note = (self.scribe.fullness() <= CROWDED).then(|| write.new_note());
-        let refusal = self.give(&write.tuple, write.present, note).err();
+        let refusal = self.give_again(&write.tuple, write.present, note, true).err();
         match &refusal {
             Some(Refused::Unmet { .. }) => {
                 self.owe(write.mark(), write.new_note());
