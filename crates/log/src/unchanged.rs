@@ -19,6 +19,8 @@ use crate::{Commitment, Entry, Key, LinkKey, Log, Note, Read};
 
 /// No roster is long enough to have this node.
 const NOBODY: NodeId = NodeId(u16::MAX);
+/// No program has table 0.
+const NO_KEY: &[u8] = &[0];
 const PIECE_BYTES: usize = size_of::<Signature>() - size_of::<Position>();
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +55,18 @@ pub struct UnchangedReader(Vec<u8>);
 impl Unchanged {
     pub fn by_client(tuple: Tuple, present: bool) -> Self {
         Self { tuple, present, first_given: None, owed: None, origin: None }
+    }
+
+    /// No write, but a note that the node has had all writes of its lost log up to this position.
+    pub fn read_until(position: Position) -> Self {
+        let origin =
+            Origin { era: 0, incarnation: Incarnation::default(), position, is_exact: false };
+        Self { origin: Some(origin), ..Self::by_client(Tuple::new(NO_KEY, &[]), false) }
+    }
+
+    /// The position, if it is [such a note](Self::read_until).
+    pub fn as_read_until(&self) -> Option<Position> {
+        self.origin.filter(|_| self.tuple.key() == NO_KEY).map(|it| it.position)
     }
 
     /// The index key of all pieces.

@@ -23,7 +23,7 @@ const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args, Clone, Copy, Default)]
 pub struct Retrieval {
-    /// Go on although the archive fails, and do without what only it may have. Under accept-loss, inputs may be gone for good
+    /// Go on although the archive fails, and do without what only it may have until it works again
     // Lets a fleet recover while the store is down. Off because nodes then lack those writes.
     // Turn it on if the store is gone, or only a liar says that it fails.
     #[arg(long)]

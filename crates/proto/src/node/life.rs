@@ -80,7 +80,7 @@ impl Life {
 
         let log = Log::new(&resume.head, &store);
         assert!(!resume.lost || operator.is_some(), "only an operator can accept a loss");
-        let Remains { standing: remnants, mut holes } = remains;
+        let Remains { standing: remnants, mut holes, reading } = remains;
         let root = || store.stored_page(&resume.head.root_page()?);
         let is_total = resume.has_lost_everything() && root().is_none();
         holes.retain(|_| !is_total);
@@ -94,6 +94,9 @@ impl Life {
         };
         let (mut recorder, accepted) =
             Recorder::restore(identity, past, now).map_err(io::Error::other)?;
+        if is_total {
+            recorder.note_reading(reading);
+        }
         let saved = data.load(RENEWALS_FILE)?.and_then(|bytes| decode(&bytes).ok());
         recorder.recall_renewals(now, saved.unwrap_or_default());
         let mut losses = Losses::load(data)?;

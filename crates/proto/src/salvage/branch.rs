@@ -19,7 +19,7 @@ use super::order::{Lineages, last_heads};
 use super::remnants::standing_in;
 use super::runs::{Stream, Workspace};
 use super::stranded::{Kind, ManyLastWrites, Stranded, writes_in};
-use super::verdict::writer;
+use super::verdict::{place_in, writer};
 use crate::copies::branches::is_noted;
 use crate::copies::{CopyMessage, Fetch, Outbox, leads_to};
 
@@ -36,8 +36,8 @@ pub(super) struct Branch {
     is_linked: bool,
     /// The last head that the branch shares with the log, once that is known.
     pub fork: Option<Head>,
-    /// Whether it is the whole log before an accepted loss.
-    pub is_lost_log: bool,
+    /// The head that an accepted loss follows, if this is the log before that, or a part of it.
+    pub lost_end: Option<Head>,
     /// Whether that is read from the node's own store, whose holes the loss has covered.
     pub is_regathered: bool,
     /// Where the first hole ends that has been passed.
@@ -127,7 +127,7 @@ impl Branch {
             wanted: end,
             is_linked,
             fork: None,
-            is_lost_log: false,
+            lost_end: None,
             is_regathered: false,
             hole_end: None,
             snapshot: None,
@@ -143,13 +143,22 @@ impl Branch {
         }
     }
 
-    /// `end` is the head that the block of an accepted loss follows.
-    pub fn of_lost_log(end: Head, own: &Own) -> Self {
-        Self { is_lost_log: true, ..Self::new(end, true, own) }
+    /// The block of an accepted loss follows `lost_end`. Any other `end` must be genuine.
+    pub fn of_lost_log(end: Head, lost_end: Head, own: &Own) -> Self {
+        Self { lost_end: Some(lost_end), ..Self::new(end, true, own) }
     }
 
     pub fn regathered(end: Head, own: &Own) -> Self {
-        Self { is_regathered: true, ..Self::of_lost_log(end, own) }
+        Self { is_regathered: true, ..Self::of_lost_log(end, end, own) }
+    }
+
+    pub fn is_lost_log(&self) -> bool {
+        self.lost_end.is_some()
+    }
+
+    /// Whether it is a lost log that a keeper has given, down to a block that needs no earlier one.
+    pub fn has_whole_state(&self) -> bool {
+        self.is_lost_log() && !self.is_regathered && self.fork.is_some()
     }
 
     /// Finds the fork, and notes which incarnations have gone on from which.
@@ -159,13 +168,13 @@ impl Branch {
         // An incarnation writes one branch, so the log has left this one where it has left that.
         let ran_on = heads.iter().rfind(|it| self.incarnations.contains(&it.incarnation));
         let ran_on = ran_on.map(|it| it.body).filter(|it| it.blocks < self.wanted.blocks);
-        let exact = self.fork.or(self.is_lost_log.then_some(self.end));
+        let exact = self.fork.or(self.lost_end);
         let shared = exact.or(ran_on).unwrap_or_else(|| self.last_shared_peak(store));
         let (before, after) =
             heads.split_at(heads.partition_point(|it| it.body.blocks <= shared.blocks));
         let [before, after] = [before, after].map(|it| it.iter().map(|head| head.incarnation));
         lineages.add(before.clone().chain(after.clone()));
-        match self.is_lost_log {
+        match self.is_lost_log() {
             true => lineages.add(own.chain(after)),
             false => {
                 let at_fork = store.label_of(&shared).map(|it| it.head.incarnation);
@@ -225,7 +234,7 @@ impl Branch {
             let absent = absent.map(|it| Stranded::absent(it, shared.closed.plus_ms(1), *end));
             self.writes.add_earlier(absent.collect());
         }
-        let first = if self.is_lost_log { 0 } else { shared.end };
+        let first = if self.is_lost_log() { 0 } else { shared.end };
         let is_own = move |it: &Stranded| it.kind == Kind::Absent || it.logged_at >= first;
         Box::new(self.writes.take().filter_ok(is_own))
     }
@@ -278,10 +287,10 @@ impl Branch {
                 self.snapshot = Some(block.clone());
             }
             self.lowest = Some((block, writes));
-            if self.is_lost_log {
+            if self.is_lost_log() {
                 if info.is_some_and(|it| it.is_self_contained()) {
                     self.take_snapshot(own);
-                    self.fork = Some(self.end);
+                    self.fork = self.lost_end;
                 }
             } else {
                 let Some(goes_on) = is_abandoned(&own.store, &self.wanted) else {
@@ -313,7 +322,7 @@ impl Branch {
                 && (self.is_regathered || is_abandoned(&own.store, head) == Some(true))
         };
         // Another keeper may have given the hole's writes when the loss was accepted.
-        let may_cross = self.is_regathered || !self.is_lost_log;
+        let may_cross = self.is_regathered || !self.is_lost_log();
         let next = shown.iter().take(2).rfind(is_next).filter(|_| may_cross).map(|it| *it.head());
         if may_cross {
             // Blocks further down in a hole may be the log's own.
@@ -331,10 +340,8 @@ impl Branch {
     fn take_sound_pages(&mut self, first: u64, own: &Own) {
         let (heads, blocks) = ([self.end, self.wanted], first..self.wanted.blocks);
         for (block, mut writes) in sound_writes(&own.store.in_passing(), heads, blocks) {
-            let (era, position) = (own.rosters.era_of(block.roster_version), block.positions.end);
-            let writer = Origin { era, incarnation: block.incarnation, position, is_exact: false };
             writes.retain(|write| !(write.present && self.bridge.is_some()));
-            writes.iter_mut().for_each(|write| write.place(writer));
+            place_in(&block, &mut writes, &own.rosters);
             self.writes.add_earlier(writes);
             self.note_incarnation(block.incarnation);
         }
@@ -363,7 +370,7 @@ impl Branch {
         let Some(mut writes) = standing_in(&block, None) else { return };
         let end = writer(&block.label.head, None, &own.rosters);
         writes.iter_mut().for_each(|write| write.place(end));
-        let has_all = !self.is_lost_log && block.outline().is_some_and(|it| it.origin == 0);
+        let has_all = !self.is_regathered && block.outline().is_some_and(|it| it.origin == 0);
         let keys = has_all.then(|| writes.iter().map(|it| it.tuple.key().into()).collect());
         self.writes.add_earlier(writes);
         self.bridge = Some(Bridge { end, keys });

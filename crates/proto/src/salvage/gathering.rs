@@ -169,7 +169,7 @@ impl Gathering {
         let remnants = match &mut self.remnants {
             Some(remnants) => remnants,
             unread => {
-                let remnants = unread.insert(Remnants::read(&self.store, sealed)?);
+                let remnants = unread.insert(Remnants::read(&self.store, sealed, rosters)?);
                 let tails = std::mem::take(&mut self.former_tails).into_iter();
                 let trusted = tails.filter(|_| self.former_keys == FormerKeys::Trusted);
                 self.keepers.extend(trusted.map(|(node, tail)| (node, Keeper::at(tail))));

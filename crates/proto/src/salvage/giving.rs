@@ -100,7 +100,11 @@ impl Giving {
             if let Some(Err(error)) = writes.peek() {
                 self.obstacle = Some(error.to_string());
             }
-            if writes.peek().is_none_or(Result::is_err) {
+            let read_until = (self.branch.has_whole_state() && self.obstacle.is_none())
+                .then_some(self.branch.end.end);
+            if writes.peek().is_none_or(Result::is_err)
+                && read_until.is_none_or(|end| recorder.note_read_until(now, end))
+            {
                 stage = Stage::Given(recorder.trace_writes(false));
             }
         }
@@ -118,9 +122,10 @@ impl Giving {
     ) -> bool {
         let key = write.tuple.key();
         recorder.settle_conflict(key, |listed| lineages.precedes(listed, write.origin));
-        // Most writes of a lost log were taken when its loss was accepted.
+        // Most writes of a lost log were taken when its loss was accepted. They need marks only if an earlier
+        // part can still turn up.
         if recorder.has_traced(key)
-            || self.branch.is_lost_log && recorder.shows(write)
+            || (self.branch.has_whole_state() || self.branch.is_regathered) && recorder.shows(write)
             || recorder.is_left_to_feed(write)
         {
             return true;

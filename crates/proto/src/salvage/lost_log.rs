@@ -3,9 +3,9 @@
 //! If the log went on from its past, repairs bring all that any keeper has of the holes into the node's own
 //! store. So the node reads that again whenever it has gained something.
 //!
-//! Otherwise nothing says which blocks the node had when it went on, and which keys those dropped. So only a copy
-//! that reaches the last sealed head gives writes back. A shorter one is reported, so that an operator can have
-//! the roster list it.
+//! Otherwise any part of it gives its writes back, as it would have if it had been there when the loss was accepted.
+//! It must undo nothing that the node has had from a later part. So the log notes what has been read: how far, if that
+//! was a whole state, and otherwise each write. A part is also reported, so that an operator can have the roster list it.
 
 use std::collections::BTreeSet;
 use std::iter::successors;
@@ -16,7 +16,7 @@ use inquest_log::{Head, Log, PageRef, Read, Unread};
 use inquest_roster::{NodeId, Rosters, Signed, Time, decode};
 use inquest_store::LogStore;
 
-use super::branch::Own;
+use super::branch::{Own, is_abandoned};
 use super::job::Job;
 use crate::copies::{CopyMessage, Fetch, Outbox};
 use crate::{Aside, NEVER};
@@ -107,33 +107,35 @@ impl LostLog {
         (self.read_with, self.end) = (None, None);
     }
 
-    /// `keeper` has a block that ends in `head`.
+    /// `keeper` has a block that ends in `head`. Gives the end of the lost log, if that may be of a part of it.
     pub fn shown(
         &mut self,
         keeper: NodeId,
         head: &Signed<Head>,
-        is_genuine: impl FnOnce() -> bool,
-        store: &LogStore,
-        rosters: &Rosters,
-    ) {
-        let Some((end, tail)) = self.end.zip(store.head()) else { return };
+        is_genuine: impl FnOnce(&Rosters) -> bool,
+        Own { store, rosters, .. }: &Own,
+    ) -> Option<Head> {
+        let (end, tail) = self.end.zip(store.head())?;
         self.keepers.insert(keeper);
-        let mut listed = rosters.left_branches(store.owner()).flat_map(|it| decode(&it.head));
-        let retained = tail.body.closed.minus_ms(rosters.latest().timing.retention_ms)..=end.closed;
-        if self.is_total
+        let is_part = self.is_total
             && head.body.blocks < end.blocks
-            && retained.contains(&head.body.closed)
+            && head.body.closed <= end.closed
+            && is_abandoned(store, &head.body) != Some(true)
+            && is_genuine(rosters);
+        let mut listed = rosters.left_branches(store.owner()).flat_map(|it| decode(&it.head));
+        if is_part
+            && tail.body.closed.ms_since(head.body.closed) <= rosters.latest().timing.retention_ms
             && listed.all(|it: Signed<Head>| it.body.closed < head.body.closed)
             && Log::new(&end, &store.in_passing()).begins_with(&head.body).is_err()
             && self.unlisted.is_none()
-            && is_genuine()
         {
             self.unlisted = Some(keeper);
             let name = rosters.latest().name(keeper);
             tracing::warn!(
-                "{name} has a part of this node's lost log; to keep it, run `inquest recover --restored`"
+                "{name} has a part of this node's lost log; to ask about its time, run `inquest recover --restored`"
             );
         }
+        is_part.then_some(end)
     }
 
     pub fn stop(&mut self) {

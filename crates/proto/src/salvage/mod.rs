@@ -46,7 +46,7 @@ use giving::Giving;
 use job::Job;
 use lost_log::LostLog;
 use order::Lineages;
-pub(crate) use remnants::{Remains, carry_past_oversize};
+pub(crate) use remnants::{Reading, Remains, carry_past_oversize};
 use runs::Workspace;
 pub(crate) use stranded::{Stranded, unmarked};
 use unfinished::{Begun, Unfinished};
@@ -173,7 +173,6 @@ impl Salvage {
     }
 
     pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage, signer: &Signer) {
-        let Own { rosters, store, .. } = &self.own;
         match message {
             CopyMessage::Stray(head)
                 if self.is_news(from, &head, signer) && self.is_genuine(from, &head) =>
@@ -182,15 +181,14 @@ impl Salvage {
                 self.begin_reading(from, branch, Some(head.incarnation));
             }
             CopyMessage::Stray(head) => {
-                let is_genuine = || branch::is_genuine(rosters, store.owner(), &head);
-                self.lost_log.shown(from, &head, is_genuine, store, rosters)
+                let is_genuine = |rosters: &_| branch::is_genuine(rosters, signer.node, &head);
+                self.take_up_part(from, &head, is_genuine)
             }
             CopyMessage::SealedStray(excerpt) => {
                 let is_vouched =
-                    || excerpt.has_correct_signer(rosters) && excerpt.verify(rosters).is_ok();
-                if let Some(row) = excerpt.row.as_ref().filter(|it| it.head.signer == store.owner())
-                {
-                    self.lost_log.shown(from, &row.head, is_vouched, store, rosters);
+                    |it: &_| excerpt.has_correct_signer(it) && excerpt.verify(it).is_ok();
+                if let Some(row) = excerpt.row.as_ref().filter(|it| it.head.signer == signer.node) {
+                    self.take_up_part(from, &row.head, is_vouched);
                 }
             }
             CopyMessage::Fetched(fetch, blocks) => self.fetched(from, fetch, blocks),
@@ -291,6 +289,22 @@ impl Salvage {
         keeper == self.own.store.owner() && !was_quarantined(&self.own.rosters, head)
     }
 
+    /// Reads the blocks up to `head`, if they are a part of a lost log.
+    fn take_up_part(
+        &mut self,
+        keeper: NodeId,
+        head: &Signed<Head>,
+        is_genuine: impl FnOnce(&Rosters) -> bool,
+    ) {
+        let Some(lost_end) = self.lost_log.shown(keeper, head, is_genuine, &self.own) else {
+            return;
+        };
+        if self.may_read(keeper, &head.body) {
+            let part = Branch::of_lost_log(head.body, lost_end, &self.own);
+            self.begin_reading(keeper, part, Some(head.incarnation));
+        }
+    }
+
     fn begin_reading(&mut self, keeper: NodeId, branch: Branch, writer: Option<Incarnation>) {
         let end = branch.end;
         match self.unfinished.was_finished(&end, writer) && !self.unfinished.has(&end) {
@@ -305,7 +319,7 @@ impl Salvage {
         if let Some(end) = given.filter(|&it| Some(it) == self.lost_log.end)
             && self.may_read(keeper, &end)
         {
-            self.begin_reading(keeper, Branch::of_lost_log(end, &self.own), None);
+            self.begin_reading(keeper, Branch::of_lost_log(end, end, &self.own), None);
         }
         let owner = self.own.store.owner();
         let awaited = self.branches.extract_if(keeper..=keeper, |_, job| {
@@ -361,6 +375,7 @@ impl Salvage {
         };
         let (had_begun, fork, end) = (work.restored > 0, work.fork, work.branch.end);
         let branch = (end, work.branch.hole_end);
+        let is_lost_log = work.branch.is_lost_log() && !work.branch.is_regathered;
         let judge = |head| Judge {
             own: own.clone(),
             head,
@@ -368,6 +383,7 @@ impl Salvage {
             order: lineages.clone(),
             fork,
             branch,
+            is_lost_log,
         };
         if work.advance(now, recorder, (lineages, own.workspace.max_writes), (self.aside, judge)) {
             self.next_poll = now.steady.plus_ms(1);
@@ -377,7 +393,7 @@ impl Salvage {
             self.repeating.remove(&work.keeper);
         }
         if work.restored > 0 && !(is_given && work.obstacle.is_none()) {
-            let (keeper, from, is_lost_log) = (work.keeper, work.from, work.branch.is_lost_log);
+            let (keeper, from, is_lost_log) = (work.keeper, work.from, work.branch.is_lost_log());
             self.unfinished.add(Begun { end, keeper, from, is_lost_log })?;
         }
         let span = LostSpan { from: work.from, until: now.clock.max(end.closed) };
@@ -410,11 +426,12 @@ impl Salvage {
             let roots = branch.roots.iter().map(|&root| (root, fork));
             Arc::make_mut(&mut self.own.settled).extend(roots);
         }
-        if is_whole && branch.is_lost_log {
+        let ends_lost_log = branch.lost_end == Some(end);
+        if is_whole && ends_lost_log {
             self.lost_log.stop();
         } else if !is_whole && !branch.is_regathered {
             // Another keeper may have what this one lacks.
-            self.lost_log.tried.extend(branch.is_lost_log.then_some(keeper));
+            self.lost_log.tried.extend(ends_lost_log.then_some(keeper));
             self.broken.entry(keeper).or_default().push(end.root);
         }
         self.unfinished.note_finished(end, branch.writer())?;

@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use inquest_check::seal::{LossKind, SealedLoss};
 use inquest_log::{Head, Log, Page, PageRef, PageSet, Pages, Read, Unchanged};
-use inquest_roster::{Rosters, Time};
+use inquest_roster::{Position, Rosters, Time};
 use inquest_rules::Tuple;
 use inquest_store::{LogStore, SignedBlock};
 
 use super::damaged::{sound_writes, was_dropped};
 use super::stranded::{Kind, LastWrites, Stranded, writes_in};
-use super::verdict::writer;
+use super::verdict::{place_in, writer};
 use crate::copies::is_oversize;
 use crate::recorder::Recorder;
 
@@ -22,6 +22,7 @@ use crate::recorder::Recorder;
 /// counts only for keys that no other has, whatever its date.
 pub(crate) struct Remnants {
     store: LogStore,
+    rosters: Rosters,
     pub sealed: Head,
     /// Of the blocks that keepers have given.
     fetched: PageSet,
@@ -40,12 +41,24 @@ pub(crate) struct Remains {
     pub standing: Vec<Tuple>,
     /// The blocks since the last snapshot that nobody gave.
     pub holes: Vec<SealedLoss>,
+    pub reading: Reading,
+}
+
+/// What has been read of the log.
+#[derive(Default)]
+pub(crate) struct Reading {
+    /// That of the furthest block.
+    pub end: Position,
+    /// The last write of each key, unless a snapshot has shown which keys were gone.
+    pub marks: Option<Vec<Unchanged>>,
 }
 
 impl Remnants {
-    pub fn read(store: &LogStore, sealed: Head) -> io::Result<Self> {
+    pub fn read(store: &LogStore, sealed: Head, rosters: &Rosters) -> io::Result<Self> {
         let (fetched, blocks, base, read) = Default::default();
-        let mut remnants = Self { store: store.clone(), sealed, fetched, blocks, base, read };
+        let rosters = rosters.clone();
+        let mut remnants =
+            Self { store: store.clone(), rosters, sealed, fetched, blocks, base, read };
         let mut end = u64::MAX;
         store.reread()?;
         while let Some(number) = store.try_last_before(end)?.filter(|_| remnants.base.is_none()) {
@@ -77,7 +90,8 @@ impl Remnants {
         let (pages, head) = (block.page_set(), block.head());
         let Some(info) = block.outline_from(&pages).filter(|_| self.may_need(head)) else { return };
         let writes = info.has_snapshot.then(|| standing_in(block, store)).flatten();
-        let writes = writes.or_else(|| writes_in(block)).unwrap_or_default();
+        let mut writes = writes.or_else(|| writes_in(block)).unwrap_or_default();
+        place_in(&info, &mut writes, &self.rosters);
         let (place, is_left) = ((head.closed, head.blocks), self.is_left(head));
         self.read.extend((!is_left).then(|| (block.number(), [block.label.previous, *head])));
         if info.is_self_contained() && !is_left {
@@ -111,7 +125,8 @@ impl Remnants {
             (self.sealed, self.holes(), std::mem::take(&mut self.blocks));
         let base = self.base.map_or(0, |(_, blocks)| blocks);
         for (start, end) in &holes {
-            let sound = sound_writes(&self, [sealed, *end], start.blocks.max(base)..end.blocks);
+            let mut sound = sound_writes(&self, [sealed, *end], start.blocks.max(base)..end.blocks);
+            sound.iter_mut().for_each(|(info, writes)| place_in(info, writes, &self.rosters));
             blocks.extend(
                 sound.into_iter().map(|(it, writes)| ((it.closed, it.number + 1), (None, writes))),
             );
@@ -125,7 +140,12 @@ impl Remnants {
         let stands = |write: &Stranded| {
             write.present && !(write.position < lost_until && was_dropped(write, &log))
         };
-        let standing = last_writes.in_order().into_iter().filter(stands);
+        let last_writes = last_writes.in_order();
+        let reading = Reading {
+            end: self.read.values().map(|[_, head]| head.end).max().unwrap_or(0),
+            marks: self.base.is_none().then(|| last_writes.iter().map(Stranded::mark).collect()),
+        };
+        let standing = last_writes.into_iter().filter(stands);
         let loss = |&(start, end): &(Head, Head)| SealedLoss {
             kind: LossKind::Blocks,
             from: start.closed.min(end.closed),
@@ -135,6 +155,7 @@ impl Remnants {
         Remains {
             standing: standing.map(|write| write.tuple).collect(),
             holes: holes.iter().map(loss).collect(),
+            reading,
         }
     }
 }
@@ -204,7 +225,9 @@ pub(crate) fn carry_past_oversize(
 #[cfg(test)]
 mod tests {
     use inquest_log::{Entry, Packer, Record};
-    use inquest_roster::{Incarnation, NodeId, Roster, Signed, Timing};
+    use inquest_roster::{
+        Incarnation, Member, NodeId, Roster, SecretKey, Signed, Standing, Timing,
+    };
     use inquest_rules::{Cause, Event, Program};
     use inquest_store::{Label, MemoryDisk, Shelf};
 
@@ -232,8 +255,13 @@ mod tests {
         };
         let sealed = branch(&[("cost(0, 1)", 10), ("cost(1, 9)", 20)]);
         let left = branch(&[("cost(0, 1)", 10), ("cost(1, 7)", 30), ("cost(2, 7)", 40)]);
+        let (key, address) = (SecretKey::from_seed([1; 32]).public(), "host:1".into());
+        let nodes =
+            [Member { name: "r-0".into(), key, address, standing: Standing::Active }].into();
+        let first = Roster { nodes, ..roster.clone() };
+        let rosters = Rosters::found(&SecretKey::from_seed([0; 32]), first).unwrap();
         let store = Shelf::open(&MemoryDisk::new(0).folder()).unwrap().log(NodeId(0)).unwrap();
-        let mut remnants = Remnants::read(&store, *sealed[1].head()).unwrap();
+        let mut remnants = Remnants::read(&store, *sealed[1].head(), &rosters).unwrap();
         left.iter().rev().chain(sealed.iter().rev()).for_each(|block| remnants.add_fetched(block));
         let standing = remnants.remains().standing;
         assert_eq!(standing, ["cost(0, 1)", "cost(1, 9)", "cost(2, 7)"].map(tuple));

@@ -241,6 +241,7 @@ pub(super) fn writes_among(records: impl Iterator<Item = Record>) -> Vec<Strande
     for record in records {
         is_loss |= record.entry == Entry::Lost;
         let write = match reader.read(&record.entry) {
+            Some(write) if write.as_read_until().is_some() => None,
             Some(write) => Some(Stranded::unchanged(record.position, record.time, write)),
             None => Stranded::of(record),
         };

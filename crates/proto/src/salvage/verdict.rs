@@ -5,7 +5,9 @@ use std::io;
 use std::ops::Range;
 
 use inquest_check::seal::{LossKind, SealedLoss};
-use inquest_log::{Head, Log, Origin, PageRef, Read, Unchanged, UnchangedReader, Unread};
+use inquest_log::{
+    BlockInfo, Head, Log, Origin, PageRef, Read, Unchanged, UnchangedReader, Unread,
+};
 use inquest_roster::{Position, Rosters, Signed};
 use inquest_store::LogStore;
 use itertools::Itertools;
@@ -38,6 +40,8 @@ pub(super) struct Judge {
     pub fork: Fork,
     /// The end of the branch, and of its last hole if it has any.
     pub branch: (Head, Option<Position>),
+    /// Whether it is a [lost log](super::lost_log) that a keeper has given, or a part of one.
+    pub is_lost_log: bool,
 }
 
 impl Judge {
@@ -73,7 +77,7 @@ impl Judge {
     }
 
     fn judge_part(&self, writes: &[Stranded], present: &Present) -> Vec<Verdict> {
-        let since = Since::read(present, self.fork, writes, self.own.workspace.max_writes);
+        let since = Since::read(present, self, writes);
         let Some(since) = since.transpose() else { return Vec::new() };
         let judge = |write| since.as_ref().map_err(|it| *it)?.judge(write, present, &self.order);
         writes.iter().map(|write| judge(write).unwrap_or_else(|it| self.without(it))).collect()
@@ -94,6 +98,7 @@ impl Judge {
 /// The writes of the log that a branch may lack.
 struct Since<'a> {
     fork: Fork,
+    is_lost_log: bool,
     /// See [`between_losses`].
     stretches: Vec<Range<Position>>,
     /// Those that changed nothing, which the index does not file by their keys. For each key that is
@@ -122,47 +127,60 @@ struct Present<'a> {
 }
 
 impl<'a> Since<'a> {
-    /// None if the whole log has been lost since, so that nothing tells which keys were written again.
-    /// It goes through the log in steps of so many `records`.
+    /// None if nothing tells which keys were written again. That is so if the whole log has been lost since, and
+    /// for a part of a lost log unless the log notes that the node has had no more than that.
     fn read(
         Present { log, store, .. }: &Present,
-        fork: Fork,
+        judge: &Judge,
         writes: &'a [Stranded],
-        records: usize,
     ) -> Read<Option<Self>> {
+        let &Judge { fork, is_lost_log, branch: (end, _), .. } = judge;
         if log.loss_before(log.head().closed)? > Some(fork.shared.closed) {
             return Ok(None);
         }
         let kept = store.any_label(store.expired_before()).map_or(0, |first| first.previous.end);
-        let stretches = between_losses(log, fork.shared.end.max(kept))?;
+        let start = fork.shared.end.max(kept);
+        let stretches = between_losses(log, start)?;
+        let loss = start..stretches.last().filter(|_| is_lost_log).map_or(start, |it| it.start);
         let mut unchanged = HashMap::from_iter(writes.iter().map(|it| (it.tuple.key(), [None; 2])));
-        let mut reader = UnchangedReader::default();
-        let steps = stretches.iter().rev().flat_map(|all| {
+        let (mut reader, mut read_until) = (UnchangedReader::default(), None);
+        let records = judge.own.workspace.max_writes;
+        let steps = [&loss].into_iter().chain(stretches.iter().rev()).flat_map(|all| {
             all.clone()
                 .step_by(records)
                 .map(move |start| start..all.end.min(start + records as u64))
         });
         for positions in steps {
             for piece in log.changes(&Unchanged::index_key(), positions, usize::MAX)? {
-                let record = log.record(piece.position)?;
+                let (record, is_of_loss) = (log.record(piece.position)?, piece.position < loss.end);
                 let Some(write) = reader.read(&record.entry) else { continue };
-                if let Some(last) = unchanged.get_mut(write.tuple.key()) {
+                // A loss that release 0.6.0 has accepted has no such note.
+                if is_of_loss || read_until.is_some() {
+                    read_until = read_until.max(write.as_read_until());
+                }
+                if let Some(last) = unchanged.get_mut(write.tuple.key())
+                    && !(is_of_loss && write.owed.is_some())
+                {
                     let write =
                         Rival::from(Stranded::unchanged(record.position, record.time, write));
                     last[usize::from(write.kind == Kind::Restored)] = Some(write);
                 }
             }
         }
-        Ok(Some(Self { fork, stretches, unchanged }))
+        let is_news =
+            !is_lost_log || end == fork.shared || read_until.is_some_and(|it| it <= end.end);
+        Ok(is_news.then_some(Self { fork, is_lost_log, stretches, unchanged }))
     }
 
     fn judge(&self, write: &Stranded, present: &Present, order: &Lineages) -> Read<Verdict> {
         let rivals = self.rivals(write.tuple.key(), present)?;
+        // Such a key was given again with the loss, and may be of another branch than the snapshot.
+        let is_unplaced = self.is_lost_log && write.kind == Kind::Absent && rivals.is_empty();
         Ok(if rivals.iter().any(|&rival| order.precedes(write.origin, rival)) {
             Verdict::Superseded
-        } else if rivals.iter().all(|&rival| order.precedes(rival, write.origin)) {
+        } else if !is_unplaced && rivals.iter().all(|&rival| order.precedes(rival, write.origin)) {
             Verdict::Last
-        } else if self.may_be_no_write(write, &present.log)? {
+        } else if !self.is_lost_log && self.may_be_no_write(write, &present.log)? {
             Verdict::Superseded
         } else {
             Verdict::Unordered
@@ -224,6 +242,13 @@ pub(super) fn writer(
     let signed = previous.filter(|it| it.incarnation != head.incarnation).unwrap_or(head);
     let (era, incarnation) = (rosters.era_of(signed.roster_version), signed.incarnation);
     Origin { era, incarnation, position: head.body.end, is_exact: false }
+}
+
+/// For the writes of a block of which only the header is known.
+pub(super) fn place_in(block: &BlockInfo, writes: &mut [Stranded], rosters: &Rosters) {
+    let (era, position) = (rosters.era_of(block.roster_version), block.positions.end);
+    let writer = Origin { era, incarnation: block.incarnation, position, is_exact: false };
+    writes.iter_mut().for_each(|write| write.place(writer));
 }
 
 /// The log from `start` on, the latest stretch first. It leaves out the block of each accepted loss,

@@ -13,7 +13,7 @@ use rand::Rng;
 
 use super::{Trial, seeds};
 use crate::sim::asking::{ask_through, everyone};
-use crate::sim::plan::Stop;
+use crate::sim::plan::{Action, Stop};
 use crate::sim::setup::root_key;
 use crate::sim::truth::sealed_records;
 
@@ -69,6 +69,50 @@ fn a_node_that_restarts_with_half_of_its_writes_back_says_so_until_an_operator_g
     trial.world.meddler = Box::new(|_, _, message| Some(message));
     trial.recover();
     assert_eq!(trial.sealed_state(), standing(&model));
+}
+
+#[test]
+fn parts_of_a_lost_log_come_back_the_same_whenever_they_turn_up() {
+    // Which of the two keepers run when the loss is accepted, and in which order the others follow.
+    for (early, late) in [(0, [0, 1]), (0, [1, 0]), (1, [1, 0]), (2, [0, 1])] {
+        for has_snapshots in [true, false] {
+            println!("{early} of {late:?} early, with snapshots: {has_snapshots}");
+            let (mut trial, mut model) = (trial(7, 7), Model::new());
+            let (owner, witnesses) = (trial.owner, trial.witnesses());
+            trial.world.host(owner).snapshot_floor = has_snapshots.then_some(256);
+            trial.restart_owner(Stop::Kill);
+            let mut first = 0;
+            for keeper in &witnesses[..2] {
+                first = trial.sealed_head().body.blocks;
+                trial.write_at_random(&mut model, 10);
+                trial.run(3_000);
+                trial.world.act(Action::Stop(*keeper, Stop::Kill));
+                trial.run(6_000);
+            }
+            trial.confirm_batch(&mut Model::new(), [("item(2000, 0)".into(), true)]);
+            trial.world.act(Action::Stop(owner, Stop::Kill));
+            if !has_snapshots {
+                trial.keep_blocks_at(witnesses[1], |number| number >= first);
+            }
+            let order = late.map(|place| witnesses[place]);
+            let others = trial.world.nodes().filter(|it| !order.contains(it));
+            others.for_each(|node| trial.lose_copy_at(node));
+            trial.start_all_but(&order[early..]);
+            trial.run(5_000);
+            trial.tell_to_accept_loss(FormerKeys::MayBeStolen);
+            trial.await_owner();
+            trial.write_at_random(&mut model, 1);
+            for &keeper in &order[early..] {
+                trial.world.start(keeper);
+                trial.run(30_000);
+                trial.restart_owner(Stop::Wipe);
+            }
+            trial.run(30_000);
+            assert_eq!(trial.sealed_state(), standing(&model));
+            assert_eq!(trial.status().conflicts.count, 0);
+            trial.assert_nobody_lied();
+        }
+    }
 }
 
 #[test]

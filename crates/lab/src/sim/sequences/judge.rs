@@ -1,8 +1,7 @@
 //! Asks for every confirmed write, through the production walk.
 
-use inquest_check::seal::LossKind;
 use inquest_check::{Answer, FaultKind, Question, Scope, Subject, lost_spans};
-use inquest_roster::{NodeId, Time};
+use inquest_roster::Time;
 use inquest_rules::Pattern;
 use itertools::Itertools;
 
@@ -134,9 +133,7 @@ impl Site {
             && (is_active || is_retained)
         {
             // A node that is gone cannot give a write again, so it is enough that its time shows it.
-            let may_be_past =
-                !is_active || confirmed.was_out_of_reach && self.may_be_overwritten(*node, time);
-            let stays = shows(&now) || may_be_past && shows(&then);
+            let stays = shows(&now) || !is_active && shows(&then);
             demand(stays || self.is_listed_as_unordered(index), WRITE_STAYS, detail)?;
         }
         let asked = [(is_retained, &then), (is_retained || is_active, &now)];
@@ -156,18 +153,6 @@ impl Site {
         let mut listed = self.process(*node).into_iter().flat_map(|it| &it.status.conflicts.listed);
         earlier.flat_map(|it| &it.confirmed).any(is_rival)
             && listed.any(|it| it.kept.iter().any(|kept| kept.key() == change.tuple.key()))
-    }
-
-    /// Whether the loss of the node's whole log was accepted since, and no disk has that log's last block.
-    fn may_be_overwritten(&self, node: NodeId, time: Time) -> bool {
-        let lost = self.seal().and_then(|seal| seal.row(node)).map_or(&[][..], |row| &row.lost);
-        let totals = lost.iter().filter(|it| it.kind == LossKind::Writes && it.blocks.1 > 0);
-        let own = self.shelf(node).pages(node);
-        let mut ends = totals.filter_map(|it| Some(own.as_ref()?.label(it.blocks.1)?.previous));
-        ends.any(|end| {
-            let mut copies = self.world.nodes().filter_map(|it| self.shelf(it).pages(node));
-            time < end.closed && copies.all(|copy| copy.block_of(&end).is_none())
-        })
     }
 
     pub(super) fn pattern(&self, text: &str) -> Pattern {

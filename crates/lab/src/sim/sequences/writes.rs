@@ -28,8 +28,6 @@ pub(super) struct Confirmation {
     pub block: Signed<Head>,
     /// The witnesses and running notaries of that time that have kept their disks since.
     pub provers: Vec<NodeId>,
-    /// Whether the operator has accepted a loss of its node while that could not have taken it from a keeper.
-    pub was_out_of_reach: bool,
 }
 
 impl Site {
@@ -72,7 +70,7 @@ impl Site {
             let provers =
                 self.keepers(node).into_iter().skip(1).take(COPIES).chain(notaries).collect();
             let write = self.writes.iter_mut().find(|it| it.change == changes[0]).unwrap();
-            write.confirmed = Some(Confirmation { time, block, provers, was_out_of_reach: false });
+            write.confirmed = Some(Confirmation { time, block, provers });
         }
     }
 
@@ -83,18 +81,6 @@ impl Site {
         let after = self.holders();
         for (write, (before, after)) in self.writes.iter_mut().zip(before.iter().zip(after)) {
             write.is_destroyed = after.is_empty() && (write.is_destroyed || !before.is_empty());
-        }
-    }
-
-    /// `accept-loss` keeps each write that a running keeper has, unless that is under a former key.
-    pub(super) fn note_accepted_loss(&mut self, node: NodeId) {
-        let (holders, mut keepers) = (self.holders(), self.running());
-        let (rosters, roster) = (self.world.cluster.rosters(), self.world.cluster.roster());
-        keepers.retain(|&it| roster.is_active(it) || roster.is_retired(it));
-        for (write, holders) in self.writes.iter_mut().zip(holders).filter(|it| it.0.node == node) {
-            let Some(confirmed) = &mut write.confirmed else { continue };
-            confirmed.was_out_of_reach |= !holders.iter().any(|it| keepers.contains(it))
-                || rosters.is_rotated(node, confirmed.block.roster_version, roster.version);
         }
     }
 

@@ -13,6 +13,7 @@ use super::note_of;
 use crate::Author;
 use crate::recorder::reasons::bytes_of;
 use crate::recorder::{Moment, Recorder};
+use crate::salvage::Reading;
 
 /// How many of the rest are given before the node turns to its other work.
 const GIVEN_IN_A_TURN: usize = 4_096;
@@ -61,6 +62,19 @@ impl Recorder {
         self.trace_writes(!rest.is_empty());
         self.writes.remnants.rest = rest;
         refused
+    }
+
+    /// Notes in the block of a total loss what the node has read of its log, so that no part which turns up later
+    /// undoes any of that.
+    pub(crate) fn note_reading(&mut self, Reading { end, marks }: Reading) {
+        let mut is_marked = marks.is_some();
+        for mark in marks.into_iter().flatten() {
+            is_marked &= self.has_room_for_remnants();
+            if is_marked {
+                self.log_pieces(&mark);
+            }
+        }
+        self.log_pieces(&Unchanged::read_until(if is_marked { 0 } else { end }));
     }
 
     /// Whether some have had no room in the block of the loss, and are still to be given.

@@ -112,7 +112,18 @@ impl Recorder {
         })
     }
 
-    /// The same, before the incarnation's first block is closed. Log time stands still for it.
+    /// See [`Unchanged::read_until`]. False if the node is not taking writes.
+    pub(crate) fn note_read_until(&mut self, now: Moment, end: Position) -> bool {
+        self.keep_time(now);
+        let has_room = self.has_room();
+        if has_room {
+            self.want(now.steady);
+            self.log_pieces(&Unchanged::read_until(end));
+        }
+        has_room
+    }
+
+    /// Gives a write as [`Self::restore_write`] does, before the incarnation's first block is closed. Log time stands still for it.
     pub(crate) fn restore_at_start(&mut self, write: &Stranded) {
         self.scribe.date(self.scribe.time);
         self.give_stranded(write);
