@@ -10,11 +10,13 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use inquest_roster::{NodeId, Rosters};
 use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use crate::{Found, Listing, Objects, Version};
 
@@ -32,6 +34,8 @@ pub struct Archive {
     /// Whether the last read or listing has timed out.
     hangs: AtomicBool,
     pub traffic: Traffic,
+    random: Mutex<StdRng>,
+    clock: Box<dyn Fn() -> Instant + Send + Sync>,
 }
 
 #[derive(Default)]
@@ -49,7 +53,22 @@ impl Archive {
             objects: Mutex::default(),
             hangs: false.into(),
             traffic: Traffic::default(),
+            random: StdRng::from_rng(&mut rand::rng()).into(),
+            clock: Box::new(Instant::now),
         }
+    }
+
+    /// For a run that is to repeat exactly. Its names can be foreseen.
+    pub fn simulated(self, seed: u64, clock: impl Fn() -> Instant + Send + Sync + 'static) -> Self {
+        Self { random: StdRng::seed_from_u64(seed).into(), clock: Box::new(clock), ..self }
+    }
+
+    pub(crate) fn now(&self) -> Instant {
+        (self.clock)()
+    }
+
+    pub(crate) fn random(&self) -> StdRng {
+        StdRng::from_rng(&mut *self.random.lock())
     }
 
     /// If so, questions do without it until the [anchor](crate::Anchor) gets an answer.

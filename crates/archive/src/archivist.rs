@@ -15,9 +15,10 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use inquest_check::Certified;
 use inquest_log::{Head, Log};
 use inquest_roster::{COPIES, NodeId, Rosters};
-use inquest_store::{LogStore, SEGMENT_BLOCKS};
+use inquest_store::LogStore;
 
 use self::upload::Upload;
 use crate::archive::{LogFolder, is_timeout};
@@ -28,6 +29,8 @@ use crate::{Archive, Reader};
 const TURN: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(300));
 /// No uploader is waited for longer than this many turns, whatever progress it shows.
 const MAX_TURNS: u32 = 12;
+/// A keeper whose log ends this long before the seal is not waited for to upload.
+const SILENT_MS: u64 = 20_000;
 /// The pause after a failure doubles between these.
 const PAUSE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
 /// The same for what costs a whole file's traffic: an upload that did not read back, or a file that had to stay.
@@ -53,6 +56,29 @@ pub struct Duty<'a> {
     pub rank: u32,
     /// Whether the copy up to a head lacks no block that it should have.
     pub is_whole: &'a dyn Fn(&Head) -> bool,
+}
+
+impl<'a> Duty<'a> {
+    /// That of `me` for the log of `owner`, by the last whole seal that it has had.
+    pub fn of(
+        (me, owner): (NodeId, NodeId),
+        (seal, rosters): (Option<&Certified>, &'a Rosters),
+        is_whole: &'a dyn Fn(&Head) -> bool,
+    ) -> Self {
+        let seal = seal.filter(|seal| !seal.seal().header.is_superseded(rosters));
+        let sealed = seal.and_then(|it| it.row(owner)).map(|row| row.head.body);
+        Self { rosters, sealed, rank: seal.map_or(0, |seal| rank(me, owner, seal)), is_whole }
+    }
+}
+
+/// The owner uploads first, since it has no block to rebuild.
+fn rank(me: NodeId, owner: NodeId, seal: &Certified) -> u32 {
+    let holders =
+        seal.row(owner).into_iter().flat_map(|row| row.holders.iter().copied().take(COPIES));
+    let runs = |&node: &NodeId| {
+        seal.row(node).is_some_and(|row| seal.time().ms_since(row.head.body.closed) < SILENT_MS)
+    };
+    [owner].into_iter().chain(holders).take_while(|&node| node != me).filter(runs).count() as u32
 }
 
 /// How it stands with all logs.
@@ -149,8 +175,9 @@ impl Archivist {
     /// since a recovery may not wait for the rest.
     pub fn retrieve(&mut self, stores: &[LogStore], rosters: &Rosters) -> io::Result<()> {
         let (reader, mut outcome) = (self.reader.under(rosters.clone()), Ok(()));
-        let jobs =
-            Vec::from_iter(stores.iter().map(|it| Job::new(self.me, &reader, it, Instant::now())));
+        let jobs = Vec::from_iter(
+            stores.iter().map(|it| Job::new(self.me, &reader, it, reader.archive().now())),
+        );
         self.logs.values_mut().for_each(|it| it.upkeep.forget_listing());
         for step in [Job::take_end, Job::take_holes] {
             for job in &jobs {
@@ -195,12 +222,13 @@ impl Progress {
         files.retain(|file| self.staying.get(file).is_none_or(|it| it.is_over(job.now)));
         let due_by = |head: Option<Head>| {
             let end = head.map_or(0, |head| job.due_until(&head, hot_ms));
-            files.partition_point(|file| (file + 1) * SEGMENT_BLOCKS <= end)
+            files.partition_point(|file| (file + 1) * job.store.file_blocks() <= end)
         };
         // The last file is never due, and mostly the first is too young.
         let tail = job.store.head().map(|tail| tail.body).filter(|tail| {
-            let last =
-                files.first().and_then(|file| job.store.label((file + 1) * SEGMENT_BLOCKS - 1));
+            let last = files
+                .first()
+                .and_then(|file| job.store.label((file + 1) * job.store.file_blocks() - 1));
             files.len() > 1
                 && last.is_none_or(|it| tail.closed.ms_since(it.head.body.closed) >= hot_ms)
         });
@@ -221,7 +249,7 @@ impl Progress {
         }
         // The floor must not rise over a block that a peer could still give.
         let may_go = |&&file: &&u64| {
-            (file + 1) * SEGMENT_BLOCKS <= job.store.floor() || (duty.is_whole)(&anchor)
+            (file + 1) * job.store.file_blocks() <= job.store.floor() || (duty.is_whole)(&anchor)
         };
         let has_moved = match due.first().filter(may_go) {
             Some(&file) => self.move_file(job, &anchor, duty.rank, file)?,

@@ -13,6 +13,7 @@ use inquest_log::{Head, Log, Pages};
 use inquest_roster::{NodeId, Rosters};
 use inquest_store::SignedBlock;
 use itertools::Itertools;
+use rand::Rng;
 use rand::seq::SliceRandom;
 
 use crate::Archive;
@@ -35,14 +36,21 @@ pub(crate) struct FileCopy {
 
 impl FileCopy {
     /// With a name that nobody can foresee.
-    pub fn fresh(folder: &LogFolder, file: u64, me: NodeId, rosters: &Rosters) -> Self {
-        let name = format!("{}/{:032x}", rosters.latest().name(me), rand::random::<u128>());
+    pub fn fresh(
+        archive: &Archive,
+        folder: &LogFolder,
+        file: u64,
+        me: NodeId,
+        rosters: &Rosters,
+    ) -> Self {
+        let name =
+            format!("{}/{:032x}", rosters.latest().name(me), archive.random().random::<u128>());
         Self { folder: folder.clone(), file, name }
     }
 
     /// The catalogs of a file. Nodes take turns, and each has its own in random order.
     pub fn listed(archive: &Archive, folder: &LogFolder, file: u64) -> io::Result<Vec<Self>> {
-        Ok(Self::in_turns(folder, file, archive.list_all(&folder.catalogs(file), 1)?))
+        Ok(Self::in_turns(archive, folder, file, archive.list_all(&folder.catalogs(file), 1)?))
     }
 
     /// The same for each of these `files` that has any.
@@ -60,15 +68,22 @@ impl FileCopy {
             let names = archive.list_all(&folder.parts()[0], 2)?;
             let split = |name: &String| Some((file_in(name)?, name.split_once('/')?.1.to_owned()));
             let named = names.iter().filter_map(split).filter(|it| files.contains(&it.0));
-            let by_file = named.into_group_map().into_iter();
-            all.extend(by_file.map(|(file, names)| (file, Self::in_turns(folder, file, names))));
+            let by_file = named.into_group_map().into_iter().sorted_by_key(|it| it.0);
+            all.extend(
+                by_file.map(|(file, names)| (file, Self::in_turns(archive, folder, file, names))),
+            );
         }
         all.retain(|_, copies| !copies.is_empty());
         Ok(all)
     }
 
-    fn in_turns(folder: &LogFolder, file: u64, mut names: Vec<String>) -> Vec<Self> {
-        names.shuffle(&mut rand::rng());
+    fn in_turns(
+        archive: &Archive,
+        folder: &LogFolder,
+        file: u64,
+        mut names: Vec<String>,
+    ) -> Vec<Self> {
+        names.shuffle(&mut archive.random());
         let mut turns = BTreeMap::<String, usize>::new();
         let with_turn = |name: String| {
             let (node, _) = name.split_once('/').filter(|it| !it.1.contains(['/', '#']))?;

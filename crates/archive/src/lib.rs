@@ -24,5 +24,5 @@ pub use anchor::Anchor;
 pub use archive::{Archive, Traffic, cluster_folder};
 pub use archivist::{Archivist, Duty, Outlook, retrievers};
 pub use inquest_store::SEGMENT_BLOCKS;
-pub use objects::{Found, Listing, Objects, Place, Version};
+pub use objects::{Found, Listing, Objects, Place, Version, memory};
 pub use reader::Reader;

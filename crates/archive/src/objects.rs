@@ -1,6 +1,7 @@
 //! The few things that are asked of an object store, and their real form.
 
 mod folder;
+pub mod memory;
 mod s3;
 
 use std::io::{self, ErrorKind};

@@ -12,8 +12,7 @@ use bytes::Bytes;
 use inquest_log::{Packed, PageId};
 use inquest_roster::{NodeId, Rosters};
 use inquest_store::{
-    Archived, Catalog, Frame, LogStore, MAX_CATALOG_BYTES, Ranges, Receipt, SEGMENT_BLOCKS,
-    SignedBlock,
+    Archived, Catalog, Frame, LogStore, MAX_CATALOG_BYTES, Ranges, Receipt, SignedBlock,
 };
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -101,7 +100,7 @@ impl Reader {
 
     /// Frees what is no longer kept.
     pub fn age(&self) {
-        let now = Instant::now();
+        let now = self.archive.now();
         self.windows.retain(|_, (_, until)| now < *until);
         self.listings.retain(|_, (_, until)| now < *until);
     }
@@ -113,7 +112,8 @@ impl Reader {
         number: u64,
         mut read: impl FnMut(Frame, Ranges) -> Option<T>,
     ) -> Option<T> {
-        let (folder, file) = (LogFolder::of(store.owner(), &self.rosters), number / SEGMENT_BLOCKS);
+        let (folder, file) =
+            (LogFolder::of(store.owner(), &self.rosters), number / store.file_blocks());
         let mut read_in = |(Receipt { copy, versions, .. }, frame)| {
             let copy = FileCopy { folder: folder.clone(), file, name: copy };
             let version = |piece| versions.get(&piece).cloned();
@@ -129,7 +129,11 @@ impl Reader {
             self.cached(&self.listings, &folder.catalogs(file), list)?.iter().find_map(|copy| {
                 let stub = self.window(copy.catalog(), None, 0..MAX_CATALOG_BYTES)?;
                 let (receipt, catalog) = Receipt::split(&stub)?;
-                read_in((receipt, Catalog(&|range| part_of(&catalog, range)).frame(number)?))
+                read_in((
+                    receipt,
+                    Catalog(&|range| part_of(&catalog, range), store.file_blocks())
+                        .frame(number)?,
+                ))
             })
         })
     }
@@ -152,7 +156,7 @@ impl Reader {
         T: Clone,
         W: Weighter<K, Kept<T>> + Clone,
     {
-        if cache.peek(key).is_some_and(|(_, until)| until <= Instant::now()) {
+        if cache.peek(key).is_some_and(|(_, until)| until <= self.archive.now()) {
             cache.remove(key);
         }
         let fill = || {
@@ -160,7 +164,7 @@ impl Reader {
                 return Err(());
             }
             let found = request();
-            let until = Instant::now() + if found.is_some() { KEPT } else { FAILURE_KEPT };
+            let until = self.archive.now() + if found.is_some() { KEPT } else { FAILURE_KEPT };
             Ok((found, until))
         };
         cache.get_or_insert_with(key, fill).ok()?.0

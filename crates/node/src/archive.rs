@@ -11,12 +11,10 @@ use std::time::{Duration, Instant};
 use inquest_archive::{
     Anchor, Archive, Archivist, Duty, Objects, Outlook, Place, Reader, retrievers,
 };
-use inquest_check::Certified;
 use inquest_log::{Head, Packed, PageId};
 use inquest_net::ArchiveReport;
 use inquest_proto::Input;
 use inquest_proto::copies::Wholeness;
-use inquest_roster::{COPIES, NodeId};
 use inquest_store::{Archived, LogStore, SignedBlock};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -29,8 +27,6 @@ use crate::stop::Stopper;
 const REST: Duration = Duration::from_secs(1);
 /// A whole seal is large.
 const SEAL_EVERY: Duration = Duration::from_secs(10);
-/// A keeper whose log ends this long before the seal is not waited for to upload.
-const SILENT_MS: u64 = 20_000;
 /// How many calls wait for the store at once.
 const MAX_READERS: usize = 16;
 const MAX_TROUBLE_CHARS: usize = 300;
@@ -240,24 +236,9 @@ fn brief(trouble: &str) -> String {
 fn tend(handler: &RequestHandler, archivist: &mut Archivist, store: &LogStore) -> bool {
     let (cluster, owner) = (handler.cluster(), store.owner());
     let seal = handler.board.seal.borrow().clone();
-    let seal = seal.filter(|seal| !seal.seal().header.is_superseded(cluster.rosters()));
-    let duty = Duty {
-        rosters: cluster.rosters(),
-        sealed: seal.as_ref().and_then(|it| it.row(owner)).map(|row| row.head.body),
-        rank: seal.as_ref().map_or(0, |seal| rank(handler.board.me, owner, seal)),
-        is_whole: &|head: &Head| handler.wholeness(owner, head) == Wholeness::Whole,
-    };
+    let is_whole = |head: &Head| handler.wholeness(owner, head) == Wholeness::Whole;
+    let duty = Duty::of((handler.board.me, owner), (seal.as_ref(), cluster.rosters()), &is_whole);
     archivist.tend(store, &duty, Instant::now())
-}
-
-/// The owner uploads first, since it has no block to rebuild.
-fn rank(me: NodeId, owner: NodeId, seal: &Certified) -> u32 {
-    let holders =
-        seal.row(owner).into_iter().flat_map(|row| row.holders.iter().copied().take(COPIES));
-    let runs = |&node: &NodeId| {
-        seal.row(node).is_some_and(|row| seal.time().ms_since(row.head.body.closed) < SILENT_MS)
-    };
-    [owner].into_iter().chain(holders).take_while(|&node| node != me).filter(runs).count() as u32
 }
 
 /// Gives no archived page, and notes whether one was asked for.

@@ -8,7 +8,7 @@ use inquest_log::{Extension, Head, Log};
 use inquest_roster::{Rosters, Signed, Time, encode};
 use inquest_seal::Sealing;
 use inquest_seal::recovery::{Inventory, Link, LogCopy};
-use inquest_store::{Label, LogStore, SEGMENT_BLOCKS, Shelf};
+use inquest_store::{Label, LogStore, Shelf};
 
 use crate::Phase;
 use crate::copies::branches::{all_ends_below_gaps, ends_below_gaps, noted_heads, partition_point};
@@ -106,7 +106,7 @@ fn reaches_snapshot(store: &LogStore, tail: &Head, whole_from: u64) -> bool {
 /// leaves a snapshot.
 fn expired_blocks(store: &LogStore, tail: &Head) -> u64 {
     let needed = Log::new(tail, &store.in_passing()).oldest_needed(tail.closed).unwrap_or(0);
-    let first = store.first().filter(|&it| it.is_multiple_of(SEGMENT_BLOCKS) && it <= needed);
+    let first = store.first().filter(|&it| it.is_multiple_of(store.file_blocks()) && it <= needed);
     store.floor().max(first.unwrap_or(0))
 }
 

@@ -17,11 +17,10 @@ use bytes::Bytes;
 use inquest_log::{MAX_PAGE_BYTES, Packed, Page, PageId};
 use inquest_roster::{decode, encode};
 
+use crate::SignedBlock;
 use crate::segment::{bounds_at, decode_frame, encode_frame};
-use crate::{SEGMENT_BLOCKS, SignedBlock};
 
 const ENTRY_BYTES: u64 = 12;
-const TABLE_BYTES: u64 = (SEGMENT_BLOCKS + 1) * ENTRY_BYTES;
 /// A block completes at most 64 forks, and one on average.
 const MAX_FORKS_BYTES: u64 = 8 << 10;
 pub const MAX_CATALOG_BYTES: u64 = 1 << 20;
@@ -34,7 +33,8 @@ const FIRST_FORK: u32 = 2;
 /// Gives exactly these bytes of something, or nothing.
 pub type Ranges<'a> = &'a dyn Fn(Range<u64>) -> Option<Bytes>;
 
-pub struct Catalog<'a>(pub Ranges<'a>);
+/// With the number of blocks in a file.
+pub struct Catalog<'a>(pub Ranges<'a>, pub u64);
 
 impl Catalog<'_> {
     /// Where the block is among the frames, if it is listed.
@@ -58,11 +58,11 @@ impl Catalog<'_> {
     }
 
     fn entry(&self, number: u64) -> Option<(Range<u64>, Range<u64>)> {
-        let at = number % SEGMENT_BLOCKS * ENTRY_BYTES;
+        let (at, table_bytes) = (number % self.1 * ENTRY_BYTES, (self.1 + 1) * ENTRY_BYTES);
         let both = self.0(at..at + 2 * ENTRY_BYTES)?;
         let starts = |entry: &[u8]| {
             let (frame, forks) = (entry.first_chunk()?, entry.last_chunk()?);
-            Some((u64::from_le_bytes(*frame), TABLE_BYTES + u64::from(u32::from_le_bytes(*forks))))
+            Some((u64::from_le_bytes(*frame), table_bytes + u64::from(u32::from_le_bytes(*forks))))
         };
         let (this, next) = both.split_at_checked(ENTRY_BYTES as usize)?;
         let (this, next) = (starts(this)?, starts(next)?);
@@ -101,17 +101,21 @@ impl Frame {
 }
 
 /// Lays out the blocks of one file, in ascending order.
-#[derive(Default)]
 pub struct CatalogWriter {
+    file_blocks: u64,
     table: Vec<u8>,
     forks: Vec<u8>,
     frame_bytes: u64,
 }
 
 impl CatalogWriter {
+    pub fn new(file_blocks: u64) -> Self {
+        Self { file_blocks, table: Vec::new(), forks: Vec::new(), frame_bytes: 0 }
+    }
+
     /// Adds the block's frame to `frames`, of which the caller may have taken any away.
     pub fn push(&mut self, block: &SignedBlock, frames: &mut Vec<u8>) -> io::Result<()> {
-        self.list_up_to(block.number() % SEGMENT_BLOCKS);
+        self.list_up_to(block.number() % self.file_blocks);
         let before = frames.len();
         encode_frame(block, frames)?;
         self.frame_bytes += (frames.len() - before) as u64;
@@ -120,7 +124,7 @@ impl CatalogWriter {
     }
 
     pub fn finish(mut self) -> Bytes {
-        self.list_up_to(SEGMENT_BLOCKS);
+        self.list_up_to(self.file_blocks);
         [self.table, self.forks].concat().into()
     }
 

@@ -7,7 +7,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::Space;
+use crate::{SEGMENT_BLOCKS, Space};
 
 /// A file system. A change to a directory is durable only after [`Disk::sync_directory`].
 pub trait Disk: Send + Sync {
@@ -24,6 +24,10 @@ pub trait Disk: Send + Sync {
     /// [`io::ErrorKind::WouldBlock`] while another holds it.
     fn lock(&self, directory: &Path) -> io::Result<Box<dyn Any + Send + Sync>>;
     fn space(&self, directory: &Path) -> Space;
+    /// How many blocks of a log share a file.
+    fn file_blocks(&self) -> u64 {
+        SEGMENT_BLOCKS
+    }
 }
 
 /// An open file. A power loss may keep any of the sectors written since the last sync.

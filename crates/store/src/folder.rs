@@ -37,6 +37,10 @@ impl Folder {
         &self.path
     }
 
+    pub(crate) fn file_blocks(&self) -> u64 {
+        self.disk.file_blocks()
+    }
+
     /// A directory inside this one, made if need be.
     pub fn subfolder(&self, name: &str) -> io::Result<Self> {
         let path = self.path.join(name);

@@ -37,7 +37,7 @@ pub use self::archived::{Archived, Receipt, Slots};
 use crate::length::Length;
 use crate::segment::Segment;
 use crate::shelf::{Caches, StoreId};
-use crate::{Folder, Label, SEGMENT_BLOCKS};
+use crate::{Folder, Label};
 
 /// Clones share one store. Any number of threads may read while one writes.
 #[derive(Clone)]
@@ -46,6 +46,7 @@ pub struct LogStore(Arc<Shared>, Option<Arc<dyn Archived>>);
 struct Shared {
     id: StoreId,
     folder: Folder,
+    file_blocks: u64,
     caches: Arc<Caches>,
     /// Held across a write and its sync, which `state` never is.
     writing: Mutex<()>,
@@ -98,7 +99,8 @@ impl LogStore {
     pub(crate) fn open(id: StoreId, folder: Folder, caches: Arc<Caches>) -> io::Result<Self> {
         let names = folder.list()?;
         let segments = names.iter().filter_map(|name| name.strip_suffix(".blocks")?.parse().ok());
-        let segments = segments.filter(|&index| index < u64::MAX / SEGMENT_BLOCKS).collect();
+        let file_blocks = folder.file_blocks();
+        let segments = segments.filter(|&index| index < u64::MAX / file_blocks).collect();
         let claim = folder.load(CLAIM_FILE)?.and_then(|bytes| bytes.try_into().ok());
         let claimed = claim.map_or(0, u64::from_le_bytes);
         let has = |file| names.iter().any(|name| name == file);
@@ -110,7 +112,7 @@ impl LogStore {
             segments,
             claimed,
             is_renaming,
-            archiving: archived::Archiving::load(&names),
+            archiving: archived::Archiving::load(&names, file_blocks),
             aside: aside::load(&folder)?,
             loose: loose::load(&folder, &names)?,
             branches: branches::load(id.0, &folder, &names, &caches)?,
@@ -118,7 +120,7 @@ impl LogStore {
         };
         let (writing, opening, state) = (Mutex::new(()), RwLock::new(()), Mutex::new(state));
         let length = Length::open(&folder, "length")?;
-        let shared = Shared { id, folder, caches, writing, opening, length, state };
+        let shared = Shared { id, folder, file_blocks, caches, writing, opening, length, state };
         let store = Self(Arc::new(shared), None);
         store.find_tail()?;
         Ok(store)
@@ -126,6 +128,11 @@ impl LogStore {
 
     pub fn owner(&self) -> NodeId {
         self.0.id.0
+    }
+
+    /// How many blocks share a file: [`crate::SEGMENT_BLOCKS`], on any real disk.
+    pub fn file_blocks(&self) -> u64 {
+        self.0.file_blocks
     }
 
     /// The label of the last block, which is durable.
@@ -256,12 +263,18 @@ impl LogStore {
 
     /// The file for a block, if there is one.
     fn segment(&self, number: u64) -> io::Result<Option<Segment>> {
-        let index = number / SEGMENT_BLOCKS;
+        let index = number / self.file_blocks();
         if !self.0.state.lock().segments.contains(&index) {
             return Ok(None);
         }
         let _opening = self.0.opening.read();
-        let open = || self.0.folder.existing(&segment_name(index));
+        let open = || {
+            Ok(self
+                .0
+                .folder
+                .existing(&segment_name(index))?
+                .map(|it| Segment(it, self.file_blocks())))
+        };
         self.0.caches.segment(self.0.id, index, open)
     }
 }

@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Disk, DiskFile, Folder, Space};
+use crate::{Disk, DiskFile, Folder, SEGMENT_BLOCKS, Space};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -42,6 +42,7 @@ struct State {
     full: bool,
     capacity_bytes: Option<u64>,
     syncs: u64,
+    file_blocks: u64,
 }
 
 #[derive(Clone, Default)]
@@ -73,12 +74,18 @@ impl MemoryDisk {
             full: false,
             capacity_bytes: None,
             syncs: 0,
+            file_blocks: SEGMENT_BLOCKS,
         })))
     }
 
     /// The disk's one data folder.
     pub fn folder(&self) -> Folder {
         Folder::on(Arc::new(self.clone()), Path::new("/")).expect("the root needs no writing")
+    }
+
+    /// Before any log is stored. With small files, a short log is archived and expires as a long one does.
+    pub fn set_file_blocks(&self, blocks: u64) {
+        self.0.lock().file_blocks = blocks;
     }
 
     /// Lets `operations` more changes or syncs succeed, and then brings on the fault.
@@ -209,6 +216,10 @@ impl Content {
 }
 
 impl Disk for MemoryDisk {
+    fn file_blocks(&self) -> u64 {
+        self.0.lock().file_blocks
+    }
+
     fn open(&self, path: &Path, create: bool) -> io::Result<Arc<dyn DiskFile>> {
         let state = &mut *self.0.lock();
         if create && !state.names.contains_key(path) {

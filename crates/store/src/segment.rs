@@ -31,14 +31,14 @@ use crate::{DiskFile, Label, MAX_BLOCK_BYTES, SignedBlock};
 pub const SEGMENT_BLOCKS: u64 = 4096;
 
 const SLOT_BYTES: u64 = 8;
-const TABLE_BYTES: u64 = SEGMENT_BLOCKS * SLOT_BYTES;
 const FRAME_HEADER_BYTES: u64 = 8;
 const COMPACTED: u64 = u32::MAX as u64;
 const MAX_OFFSET: u64 = 1 << 62;
 const MAX_SALVAGED_PAGES: u64 = 1 << 18;
 
+/// With the number of its slots.
 #[derive(Clone)]
-pub(crate) struct Segment(pub Arc<dyn DiskFile>);
+pub(crate) struct Segment(pub Arc<dyn DiskFile>, pub u64);
 
 /// Why a read gave nothing.
 pub(crate) enum Miss {
@@ -66,29 +66,29 @@ pub(crate) fn for_certain<T>(found: Found<T>) -> io::Result<Option<T>> {
 }
 
 impl Segment {
-    /// An empty file, which says that its first `slots` are compacted.
-    pub fn draft(file: Arc<dyn DiskFile>, slots: u64) -> io::Result<Self> {
-        file.resize(0)?;
-        file.write(TABLE_BYTES, &(COMPACTED << 32 | slots).to_le_bytes())?;
-        Ok(Self(file))
+    /// Empties the file, which then says that its first `slots` are compacted.
+    pub fn into_draft(self, slots: u64) -> io::Result<Self> {
+        self.0.resize(0)?;
+        self.0.write(self.table_bytes(), &(COMPACTED << 32 | slots).to_le_bytes())?;
+        Ok(self)
     }
 
     /// How many slots the last compaction covered.
     pub fn compacted(&self) -> Found<u64> {
-        let (slots, mark) = self.pair(TABLE_BYTES, 0)?;
+        let (slots, mark) = self.pair(self.table_bytes(), 0)?;
         (mark == COMPACTED).then_some(slots).ok_or(Absent)
     }
 
     /// The offset in each slot.
     pub fn slots(&self) -> Found<Vec<u64>> {
-        let table = self.read(0, TABLE_BYTES)?;
+        let table = self.read(0, self.table_bytes())?;
         Ok(table.as_chunks().0.iter().map(|slot| u64::from_le_bytes(*slot)).collect())
     }
 
     /// The offset of a block's frame.
     pub fn frame(&self, number: u64) -> Found<u64> {
         let mut slot = [0; SLOT_BYTES as usize];
-        self.0.read(slot_offset(number), &mut slot)?;
+        self.0.read(self.slot_offset(number), &mut slot)?;
         Some(u64::from_le_bytes(slot)).filter(|&offset| offset != 0).ok_or(Absent)
     }
 
@@ -165,13 +165,13 @@ impl Segment {
     pub fn point_unsynced(&self, frames: &[(u64, u64)]) -> io::Result<()> {
         frames
             .iter()
-            .try_for_each(|&(number, at)| self.0.write(slot_offset(number), &at.to_le_bytes()))
+            .try_for_each(|&(number, at)| self.0.write(self.slot_offset(number), &at.to_le_bytes()))
     }
 
     /// Empties slots, durably. Their frames stay until the segment expires.
     pub fn clear(&self, numbers: Range<u64>) -> io::Result<()> {
         let zeros = vec![0; ((numbers.end - numbers.start) * SLOT_BYTES) as usize];
-        self.0.write(slot_offset(numbers.start), &zeros)?;
+        self.0.write(self.slot_offset(numbers.start), &zeros)?;
         self.0.sync()
     }
 
@@ -181,7 +181,7 @@ impl Segment {
         blocks: &[SignedBlock],
         commit: impl Fn(&[(u64, u64)]) -> io::Result<()>,
     ) -> io::Result<()> {
-        let start = self.0.size()?.max(TABLE_BYTES);
+        let start = self.0.size()?.max(self.table_bytes());
         let (mut bytes, mut frames) = (Vec::new(), Vec::new());
         for block in blocks {
             frames.push((block.number(), start + bytes.len() as u64));
@@ -190,7 +190,7 @@ impl Segment {
         self.0.write(start, &bytes).and_then(|()| commit(&frames)).inspect_err(|_| {
             // What a failed sync covered can still be read, and must not pass for stored.
             for &(number, _) in frames.iter().filter(|&&(n, at)| self.frame(n).ok() == Some(at)) {
-                let _ = self.0.write(slot_offset(number), &[0; SLOT_BYTES as usize]);
+                let _ = self.0.write(self.slot_offset(number), &[0; SLOT_BYTES as usize]);
             }
             let _ = self.0.resize(start);
         })
@@ -228,10 +228,14 @@ impl Segment {
         self.0.read(offset, &mut bytes)?;
         Ok(bytes)
     }
-}
 
-fn slot_offset(number: u64) -> u64 {
-    number % SEGMENT_BLOCKS * SLOT_BYTES
+    fn table_bytes(&self) -> u64 {
+        self.1 * SLOT_BYTES
+    }
+
+    fn slot_offset(&self, number: u64) -> u64 {
+        number % self.1 * SLOT_BYTES
+    }
 }
 
 /// Where a frame says where a part starts and ends.

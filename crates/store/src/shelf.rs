@@ -14,7 +14,7 @@ use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
 
 use crate::cold::Workshop;
 use crate::segment::Segment;
-use crate::{Archived, DiskFile, Folder, LogStore, Space};
+use crate::{Archived, Folder, LogStore, Space};
 
 const INHERITED_FILE: &str = "inherited";
 const MAX_OPEN_SEGMENTS: usize = 64;
@@ -179,12 +179,12 @@ impl Caches {
         &self,
         store: StoreId,
         index: u64,
-        open: impl FnOnce() -> io::Result<Option<Arc<dyn DiskFile>>>,
+        open: impl FnOnce() -> io::Result<Option<Segment>>,
     ) -> io::Result<Option<Segment>> {
         if let Some(segment) = self.segments.get(&(store, index)) {
             return Ok(Some(segment));
         }
-        Ok(open()?.map(Segment).inspect(|file| self.segments.insert((store, index), file.clone())))
+        Ok(open()?.inspect(|file| self.segments.insert((store, index), file.clone())))
     }
 
     pub fn close(&self, store: StoreId, index: u64) {

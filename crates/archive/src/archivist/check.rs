@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inquest_log::{Head, Packed, Page, PageId, PageRef, PageSet, Pages, Read};
 use inquest_store::{
-    Catalog, Frame, Label, MAX_CATALOG_BYTES, Ranges, Receipt, SEGMENT_BLOCKS, SignedBlock, Slots,
+    Catalog, Frame, Label, MAX_CATALOG_BYTES, Ranges, Receipt, SignedBlock, Slots,
 };
 use parking_lot::Mutex;
 
@@ -85,7 +85,7 @@ impl Job<'_> {
     ) -> io::Result<Option<Passed>> {
         let (mut own, mut last, mut has_all) = (own.blocks().peekable(), None, true);
         let pages = self.reaching.in_passing();
-        for number in blocks_of(&reading.pieces) {
+        for number in self.store.blocks_in(reading.pieces.file) {
             let is_own = own.next_if_eq(&number).is_some();
             if !reading.lists(number) {
                 if is_own && self.provable(number, anchor).is_some() {
@@ -123,12 +123,16 @@ impl<'a> Reading<'a> {
             Found::Withheld(why) => return Ok(Found::Withheld(why)),
         };
         let Some((receipt, catalog)) = Receipt::split(&stub) else { return Ok(Found::Absent) };
-        let forks_of = |number| Catalog(&|range| part_of(&catalog, range)).forks(number);
+        let forks_of = |number| {
+            Catalog(&|range| part_of(&catalog, range), job.store.file_blocks()).forks(number)
+        };
         // Entries may overlap, and a file has about one fork for each block.
-        let forks = blocks_of(copy)
+        let forks = job
+            .store
+            .blocks_in(copy.file)
             .filter_map(forks_of)
             .flatten()
-            .take(2 * SEGMENT_BLOCKS as usize)
+            .take(2 * job.store.file_blocks() as usize)
             .collect();
         let (pieces, is_own) = (copy.named(&receipt.copy), copy.is_by(job.me, job.rosters));
         let fetched = Fetched { versions: receipt.versions, ..Fetched::default() }.into();
@@ -152,12 +156,16 @@ impl<'a> Reading<'a> {
     }
 
     fn lists(&self, number: u64) -> bool {
-        Catalog(&|range| part_of(&self.catalog, range)).frame(number).is_some()
+        self.in_catalog(|it| it.frame(number)).is_some()
+    }
+
+    fn in_catalog<T>(&self, read: impl FnOnce(Catalog) -> T) -> T {
+        read(Catalog(&|range| part_of(&self.catalog, range), self.job.store.file_blocks()))
     }
 
     /// The last block before `end` that the catalog lists.
     pub fn last_before(&self, end: u64) -> Option<u64> {
-        blocks_of(&self.pieces).rfind(|&it| it < end && self.lists(it))
+        self.job.store.blocks_in(self.pieces.file).rfind(|&it| it < end && self.lists(it))
     }
 
     /// Checked only against its checksum.
@@ -181,10 +189,9 @@ impl<'a> Reading<'a> {
         number: u64,
         read: impl FnOnce(Frame, Ranges) -> Option<T>,
     ) -> io::Result<Option<T>> {
-        let catalog = Catalog(&|range| part_of(&self.catalog, range));
         let frames =
             |range| self.pieces.frames(range, self.width, |piece, range| self.window(piece, range));
-        let found = catalog.frame(number).and_then(|frame| read(frame, &frames));
+        let found = self.in_catalog(|it| it.frame(number)).and_then(|frame| read(frame, &frames));
         self.fetched.lock().error.take().map_or(Ok(found), Err)
     }
 
@@ -195,9 +202,8 @@ impl<'a> Reading<'a> {
         anchor: &Head,
         pages: &dyn Pages,
     ) -> io::Result<Option<SignedBlock>> {
-        let catalog = Catalog(&|range| part_of(&self.catalog, range));
         Ok(self.block(number)?.filter(|block| {
-            catalog.forks(number).is_some_and(|forks| forks == block.forks())
+            self.in_catalog(|it| it.forks(number)).is_some_and(|forks| forks == block.forks())
                 && is_proven(block, anchor, &Either(&self.forks, pages))
         }))
     }
@@ -233,10 +239,6 @@ impl<'a> Reading<'a> {
 /// hash right, and takes hours to check and too long to read for any question.
 fn is_padded(page: &Packed) -> bool {
     page.bytes.first() != Some(&0) && page.content_bytes() == page.bytes.len()
-}
-
-fn blocks_of(copy: &FileCopy) -> Range<u64> {
-    copy.file * SEGMENT_BLOCKS..(copy.file + 1) * SEGMENT_BLOCKS
 }
 
 struct Either<'a>(&'a dyn Pages, &'a dyn Pages);

@@ -16,7 +16,7 @@ use std::ops::Range;
 
 use inquest_log::Head;
 use inquest_roster::Doubt;
-use inquest_store::{LogStore, SEGMENT_BLOCKS, SignedBlock};
+use inquest_store::{LogStore, SignedBlock};
 
 use super::search::{Doubts, Search};
 use super::{Job, retrievers};
@@ -42,7 +42,9 @@ impl Job<'_> {
         let stored = self.store.head().map(|it| it.body);
         let tail = stored.unwrap_or(Head::EMPTY);
         let (mut best, mut other) = (None, None);
-        for copies in search.files(tail.blocks.saturating_sub(1) / SEGMENT_BLOCKS..=u64::MAX)? {
+        for copies in
+            search.files(tail.blocks.saturating_sub(1) / self.store.file_blocks()..=u64::MAX)?
+        {
             for end in search.ends(&copies, u64::MAX, &mut doubts)? {
                 if end.head().blocks <= tail.blocks && self.store.has(end.head()) {
                     continue;
@@ -97,7 +99,9 @@ impl Job<'_> {
         let start = self.store.last_before(end).map_or(0, |it| it + 1).max(self.store.floor());
         let (search, mut doubts) = (Search::new(self), Doubts::default());
         let (mut proven, mut unproven) = (None, None);
-        for copies in search.files(start / SEGMENT_BLOCKS..=(end - 1) / SEGMENT_BLOCKS)? {
+        for copies in
+            search.files(start / self.store.file_blocks()..=(end - 1) / self.store.file_blocks())?
+        {
             for block in search.ends(&copies, end, &mut doubts)? {
                 if block.number() < start || block.head().closed > above.previous.closed {
                     continue;
@@ -127,7 +131,7 @@ impl Job<'_> {
     pub(super) fn take_abandoned(&self, doubt: &Doubt) -> io::Result<()> {
         let Some(tail) = self.store.head().map(|it| it.body) else { return Ok(()) };
         let ends_before = |file: &u64| {
-            let last = self.store.dated((file + 1) * SEGMENT_BLOCKS - 1);
+            let last = self.store.dated((file + 1) * self.store.file_blocks() - 1);
             last.is_some_and(|(_, closed)| closed <= doubt.from)
         };
         let files = self.store.stubs().into_keys().chain(self.store.files());
@@ -164,23 +168,24 @@ impl Job<'_> {
 
     /// Whether the archive has the block before `end`. Then the floor rises above its file.
     fn adopt_below(&self, end: u64) -> io::Result<bool> {
-        let Some(next) = self.store.label(end.next_multiple_of(SEGMENT_BLOCKS)) else {
+        let Some(next) = self.store.label(end.next_multiple_of(self.store.file_blocks())) else {
             return Ok(false);
         };
-        self.adopt(&next.head.body, (end - 1) / SEGMENT_BLOCKS, Some(end - 1))
+        self.adopt(&next.head.body, (end - 1) / self.store.file_blocks(), Some(end - 1))
     }
 
     /// Whether the file of the block before `end` need not be on the disk: a snapshot follows it there, and it is old.
     /// An operator does not wait for the rest, which has been due before.
     fn may_stay_archived(&self, anchor: &Head, end: u64, occasion: Occasion) -> bool {
-        let (next, store) = (end.next_multiple_of(SEGMENT_BLOCKS), self.store);
+        let (next, store) = (end.next_multiple_of(self.store.file_blocks()), self.store);
         let hot_ms = self.rosters.least_hot_ms().unwrap_or(u64::MAX);
         // The way to the snapshot may lead into the gap itself, so this goes by the first block after the file.
         let is_old = store.label(next).is_some_and(|it| {
             occasion == Occasion::Loss || anchor.closed.ms_since(it.previous.closed) >= hot_ms
         });
         // The anchor's snapshot may be in a hole.
-        let near = store.last_before(next + SEGMENT_BLOCKS).and_then(|it| store.label(it));
+        let near =
+            store.last_before(next + self.store.file_blocks()).and_then(|it| store.label(it));
         let mut heads = [*anchor].into_iter().chain(near.map(|it| it.head.body));
         is_old && heads.any(|head| self.due_until(&head, 0) >= next)
     }
@@ -194,7 +199,7 @@ impl Job<'_> {
     fn fill_file(&self, last: &SignedBlock) -> io::Result<()> {
         self.fill_down(self.store, last, |block| {
             let previous = &block.label.previous;
-            previous.blocks.is_multiple_of(SEGMENT_BLOCKS)
+            previous.blocks.is_multiple_of(self.store.file_blocks())
                 || previous.blocks <= self.store.floor()
                 || self.store.has(previous) && self.store.check(previous.blocks - 1).is_some()
         })
@@ -217,7 +222,8 @@ impl Job<'_> {
                 let previous = &block.label.previous;
                 has_base |= block.outline().is_some_and(|it| it.is_self_contained());
                 has_base
-                    && (previous.blocks.is_multiple_of(SEGMENT_BLOCKS) || self.store.has(previous))
+                    && (previous.blocks.is_multiple_of(self.store.file_blocks())
+                        || self.store.has(previous))
             })
         })?;
         self.report("a branch", end);

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use inquest_log::{Head, Log, Page, PageRef, Pages, Read, Unread};
 use inquest_roster::COPIES;
-use inquest_store::{SEGMENT_BLOCKS, SignedBlock};
+use inquest_store::SignedBlock;
 use parking_lot::Mutex;
 
 use super::Job;
@@ -87,7 +87,9 @@ impl<'a> Search<'a> {
     pub fn block(&self, head: &Head) -> io::Result<Option<SignedBlock>> {
         let Some(number) = head.blocks.checked_sub(1) else { return Ok(None) };
         let is_it = |block: &SignedBlock| block.head() == head && self.job.is_signed(block);
-        self.find(number / SEGMENT_BLOCKS, |copy| Ok(copy.block(number)?.filter(is_it)))
+        self.find(number / self.job.store.file_blocks(), |copy| {
+            Ok(copy.block(number)?.filter(is_it))
+        })
     }
 
     /// The copies of each of these files, the last file first.
@@ -170,7 +172,7 @@ struct AnyCopy<'s, 'a> {
 impl Pages for AnyCopy<'_, '_> {
     fn page(&self, reference: &PageRef) -> Read<Arc<Page>> {
         self.search.job.store.uncached().page(reference).or_else(|_| {
-            let file = reference.id.block / SEGMENT_BLOCKS;
+            let file = reference.id.block / self.search.job.store.file_blocks();
             let found = self.search.find(file, |copy| copy.page(reference));
             let found = found.map_err(|error| *self.error.lock() = Some(error));
             found.ok().flatten().ok_or(Unread::Missing(*reference))

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use inquest_log::{Head, Log};
 use inquest_roster::{Doubt, Time};
 use inquest_seal::expiry_ms;
-use inquest_store::{Archived, SEGMENT_BLOCKS};
+use inquest_store::Archived;
+use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::retrieval::Occasion;
@@ -94,7 +95,7 @@ impl Upkeep {
     fn forget_other_history(&mut self, job: &Job) -> io::Result<()> {
         let floor = job.store.archived_until();
         let Some(next) = job.store.label(floor).filter(|_| floor > 0) else { return Ok(()) };
-        let stub = job.store.read_stub(floor / SEGMENT_BLOCKS - 1, |_| Some(()));
+        let stub = job.store.read_stub(floor / job.store.file_blocks() - 1, |_| Some(()));
         if stub
             .is_some_and(|(it, ())| it.last.blocks == floor && it.last.root != next.previous.root)
         {
@@ -140,26 +141,26 @@ impl Upkeep {
     /// Reads one archived block as a question would, and one that could not be had before. The first is
     /// drawn, unless a question has `missed` one.
     fn spot_check(&mut self, job: &Job, missed: Option<u64>) -> io::Result<()> {
-        let (rng, stubs) = (&mut rand::rng(), job.store.stubs());
+        let (rng, stubs) = (&mut job.archive.random(), job.store.stubs());
         // Another keeper may have let a file expire that this one has yet to.
         let age_ms = expiry_ms(&job.rosters.latest().timing);
         let cutoff = job.store.head().map_or(Time(0), |tail| tail.body.closed.minus_ms(age_ms));
         let is_kept = |file: &u64| stubs.get(file).is_some_and(|&it| it > cutoff);
-        self.damaged.retain(|number| is_kept(&(number / SEGMENT_BLOCKS)));
+        self.damaged.retain(|number| is_kept(&(number / job.store.file_blocks())));
         let file = stubs.keys().copied().filter(is_kept).choose(rng);
-        let drawn = file.map(|file| file * SEGMENT_BLOCKS + rand::random_range(0..SEGMENT_BLOCKS));
-        let drawn = missed.filter(|it| is_kept(&(it / SEGMENT_BLOCKS))).or(drawn);
+        let drawn = file.map(|file| rng.random_range(job.store.blocks_in(file)));
+        let drawn = missed.filter(|it| is_kept(&(it / job.store.file_blocks()))).or(drawn);
         let is_listed = |&it: &u64| {
-            job.store.read_stub(it / SEGMENT_BLOCKS, |catalog| catalog.frame(it)).is_some()
+            job.store.read_stub(it / job.store.file_blocks(), |catalog| catalog.frame(it)).is_some()
         };
         let numbers = Vec::from_iter(
             drawn.filter(is_listed).into_iter().chain(self.damaged.iter().copied().choose(rng)),
         );
         if numbers.is_empty() && job.store.owner() == job.me {
-            job.archive.list(&job.folder.catalogs(job.store.floor() / SEGMENT_BLOCKS))?;
+            job.archive.list(&job.folder.catalogs(job.store.floor() / job.store.file_blocks()))?;
         }
         for number in numbers {
-            let file = number / SEGMENT_BLOCKS;
+            let file = number / job.store.file_blocks();
             let is_sound = || job.reader.block(job.store, number).is_some();
             if !job.archive.hangs() && is_sound() {
                 self.damaged.remove(&number);
@@ -167,7 +168,7 @@ impl Upkeep {
             }
             // A store that is down has lost nothing.
             job.archive.list(&job.folder.catalogs(file))?;
-            let is_known = self.damaged.iter().any(|it| it / SEGMENT_BLOCKS == file);
+            let is_known = self.damaged.iter().any(|it| it / job.store.file_blocks() == file);
             if !is_known && !is_sound() {
                 let log = job.rosters.latest().name(job.store.owner());
                 tracing::error!(%log, block = number, "the archive gives no sound copy of a block");
@@ -182,14 +183,14 @@ impl Upkeep {
         let cutoff = job.store.expiry(expiry_ms(&job.rosters.latest().timing));
         let Some(cutoff) = cutoff.filter(|&it| it != self.expired.0) else { return Ok(()) };
         let has_old_stub = job.store.stubs().values().next().is_some_and(|&closed| closed < cutoff);
-        if !has_old_stub && job.store.expired_before() / SEGMENT_BLOCKS <= self.expired.1 {
+        if !has_old_stub && job.store.expired_before() / job.store.file_blocks() <= self.expired.1 {
             self.expired.0 = cutoff;
             return Ok(());
         }
         // If that cannot be read, a later cutoff will do.
         let needed =
             Log::new(anchor, &job.reaching.in_passing()).oldest_needed(cutoff).unwrap_or(0);
-        let first_kept = needed / SEGMENT_BLOCKS;
+        let first_kept = needed / job.store.file_blocks();
         if needed > job.store.expired_before() {
             job.store.expire(needed)?;
         }
@@ -208,8 +209,8 @@ impl Upkeep {
 
 /// The files that the archive has, and for which the keeper [lacks a stub](lacks_stub).
 fn unlisted(job: &Job) -> io::Result<Vec<u64>> {
-    let kept =
-        job.store.expired_before() / SEGMENT_BLOCKS..job.store.archived_until() / SEGMENT_BLOCKS;
+    let kept = job.store.expired_before() / job.store.file_blocks()
+        ..job.store.archived_until() / job.store.file_blocks();
     let lacks = |file: &u64| lacks_stub(job, *file);
     let Some((first, last)) = kept.clone().find(lacks).zip(kept.rev().find(lacks)) else {
         return Ok(Vec::new());
@@ -220,7 +221,7 @@ fn unlisted(job: &Job) -> io::Result<Vec<u64>> {
 
 /// One that is bare or cannot be read does not count.
 fn lacks_stub(job: &Job, file: u64) -> bool {
-    let blocks = file * SEGMENT_BLOCKS..(file + 1) * SEGMENT_BLOCKS;
+    let blocks = job.store.blocks_in(file);
     job.store.expired_before() < blocks.end
         && blocks.end <= job.store.archived_until()
         && !job.store.files().contains(&file)

@@ -20,7 +20,7 @@ pub(super) struct Upload {
 
 impl Upload {
     pub fn new(job: &Job, file: u64) -> Self {
-        let copy = FileCopy::fresh(&job.folder, file, job.me, job.rosters);
+        let copy = FileCopy::fresh(job.archive, &job.folder, file, job.me, job.rosters);
         Self { copy, pieces: 0, is_finished: false }
     }
 
@@ -30,7 +30,8 @@ impl Upload {
 
     /// After an error, the next call goes on with the piece that failed.
     pub fn go_on(&mut self, job: &Job, anchor: &Head, slots: &Slots) -> io::Result<()> {
-        let (mut catalog, mut frames, mut piece) = (CatalogWriter::default(), Vec::new(), 0);
+        let (mut catalog, mut frames, mut piece) =
+            (CatalogWriter::new(job.store.file_blocks()), Vec::new(), 0);
         let provable = slots.blocks().filter(|&number| job.provable(number, anchor).is_some());
         let mut last = Head::EMPTY;
         for block in provable.filter_map(|number| job.store.block(number)) {
@@ -66,7 +67,7 @@ impl Upload {
 
 /// Adds the catalog of a copy that has passed in this keeper's own name, and reads that back.
 pub(super) fn vouch(job: &Job, file: u64, passed: &Passed) -> io::Result<()> {
-    let name = FileCopy::fresh(&job.folder, file, job.me, job.rosters).catalog();
+    let name = FileCopy::fresh(job.archive, &job.folder, file, job.me, job.rosters).catalog();
     let stub = passed.receipt.before(&passed.catalog);
     job.archive.create(&name, stub.clone())?;
     match job.archive.read(&name, &None, 0..MAX_CATALOG_BYTES)? {

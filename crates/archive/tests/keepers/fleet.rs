@@ -12,7 +12,7 @@ use inquest_roster::{
 };
 use inquest_store::{CatalogWriter, Label, LogStore, MemoryDisk, Receipt, Shelf, SignedBlock};
 
-use crate::store::Store;
+use inquest_archive::memory::Store;
 
 pub const OWNER: NodeId = NodeId(0);
 pub const FILE: u64 = SEGMENT_BLOCKS;
@@ -176,7 +176,7 @@ pub fn slice(numbers: Range<u64>) -> Vec<SignedBlock> {
 /// Uploads `blocks` as a copy of their file by `r-0`, as a liar could. Gives the names of its catalog and piece.
 pub fn upload(objects: &Store, nonce: &str, blocks: &[SignedBlock]) -> [String; 2] {
     let file = blocks.first().map_or(0, |it| it.number() / FILE);
-    let (mut catalog, mut frames) = (CatalogWriter::default(), Vec::new());
+    let (mut catalog, mut frames) = (CatalogWriter::new(FILE), Vec::new());
     blocks.iter().for_each(|block| catalog.push(block, &mut frames).unwrap());
     let name = |part| format!("{}/r-0/{part}/{file:08}/r-0/{nonce}", cluster_folder(&ROSTERS));
     let names = [name("catalogs"), name("blocks") + ".0"];

@@ -2,17 +2,16 @@
 
 mod fleet;
 mod retrieval;
-mod store;
 
 use std::sync::Arc;
 
 use fleet::{BLOCKS, Clock, FILE, Keeper, LENGTH, ROSTERS, blocks, disk_with, slice, upload};
 use inquest_archive::Objects;
+use inquest_archive::memory::{Fault, Store, spoiled};
 use inquest_log::{Log, Unread};
 use inquest_roster::Time;
 use inquest_seal::expiry_ms;
 use inquest_store::DiskFault;
-use store::{Fault, Store, spoiled};
 
 fn keepers(nodes: std::ops::Range<u16>, objects: &Arc<Store>) -> Vec<Keeper> {
     nodes.map(|me| Keeper::new(me, objects)).collect()

@@ -8,8 +8,8 @@ use itertools::Itertools;
 use rand::prelude::*;
 
 use crate::fleet::{BLOCKS, Clock, FILE, Keeper, LENGTH, blocks, disk_with, slice, upload};
-use crate::store::{Fault, Store};
 use crate::{archived, keepers};
+use inquest_archive::memory::{Fault, Store};
 
 /// It has the log up to the end of the second file, and that file on its disk.
 #[track_caller]

@@ -351,7 +351,12 @@ fn true_reply(world: &World, source: NodeId, request: &Request) -> Option<Reply>
     let process = host.process.as_ref()?;
     let signer =
         Signer::new(host.key.clone(), host.cluster.rosters(), source, process.status.incarnation);
-    Some(serve(&host.cluster, &signer, &process.node.shelf.pages(request.head.signer)?, request))
+    Some(serve(
+        &host.cluster,
+        &signer,
+        &process.reaching_shelf().pages(request.head.signer)?,
+        request,
+    ))
 }
 
 pub(super) fn reply(world: &World, source: NodeId, request: &Request) -> Option<Reply> {

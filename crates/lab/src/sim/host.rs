@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use inquest_check::seal::Excerpt;
 use inquest_check::{Certified, Cluster};
 use inquest_proto::copies::Keeping;
 use inquest_proto::{
@@ -10,9 +11,10 @@ use inquest_proto::{
 };
 use inquest_roster::{Hash, NodeId, SecretKey, Time};
 use inquest_seal::Sealing;
-use inquest_store::MemoryDisk;
+use inquest_store::{MemoryDisk, SEGMENT_BLOCKS};
 
 use super::application::Application;
+use super::archiving::Archiving;
 use crate::lies::{Kind, Liar};
 
 /// Before any run begins, by more than any clock is wrong.
@@ -27,6 +29,7 @@ pub(super) struct Host {
     pub reserve_bytes: usize,
     pub late_writes: usize,
     pub block_bytes: usize,
+    pub file_blocks: u64,
     pub disk: MemoryDisk,
     pub backup: Option<MemoryDisk>,
     /// The wall clock's error.
@@ -60,6 +63,11 @@ pub(super) struct Process {
     pub keeping: Keeping,
     /// The last whole seal that it has had.
     pub seal: Option<Certified>,
+    /// Its row in the last seal that it has seen as a notary.
+    pub seen: Option<Arc<Excerpt>>,
+    pub archiving: Option<Archiving>,
+    /// When that is next due.
+    pub archive_timer: Time,
     /// The steady clock's error, which is the wall clock's when the process started.
     steady_skew_ms: i64,
     /// When each machine's timer is set for, in true time.
@@ -79,6 +87,7 @@ impl Host {
             reserve_bytes: Tuning::default().reserve_bytes,
             late_writes: 2,
             block_bytes: Tuning::default().block_bytes,
+            file_blocks: SEGMENT_BLOCKS,
             disk: MemoryDisk::new(disk_seed),
             backup: None,
             skew_ms: 0,
@@ -115,6 +124,7 @@ impl Host {
             conduct = Arc::new(liar.clone());
             lives.push(liar);
         }
+        self.disk.set_file_blocks(self.file_blocks);
         let folder = self.disk.folder();
         let tuning = Tuning {
             snapshot_floor: self.snapshot_floor,
@@ -139,6 +149,9 @@ impl Host {
             lacks_notes: None,
             keeping: Keeping::default(),
             seal: None,
+            seen: None,
+            archiving: None,
+            archive_timer: NEVER,
             steady_skew_ms,
             timers: [NEVER; Role::ALL.len()],
             spins: [0; Role::ALL.len()],

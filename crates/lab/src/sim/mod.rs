@@ -5,6 +5,7 @@
 
 mod actions;
 mod application;
+mod archiving;
 mod asking;
 #[cfg(test)]
 mod cold;

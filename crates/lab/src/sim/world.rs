@@ -12,6 +12,7 @@ use inquest_roster::{COPIES, NodeId, Time};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
+use super::archiving::{ObjectStore, REST_MS};
 use super::history::History;
 use super::host::Host;
 use super::network::Network;
@@ -31,6 +32,8 @@ pub(super) struct World {
     pub cluster: Arc<Cluster>,
     pub hosts: Vec<Host>,
     pub network: Network,
+    /// Without one, an archive that the roster names is empty.
+    pub store: Option<ObjectStore>,
     pub history: History,
     pub rng: ChaCha8Rng,
     #[cfg(test)]
@@ -45,6 +48,7 @@ enum Happening {
     /// A longer roster chain reaches the node's folder.
     Roster(Arc<Cluster>),
     Application,
+    Archive,
 }
 
 impl World {
@@ -60,6 +64,7 @@ impl World {
             cluster,
             hosts,
             network,
+            store: None,
             history: History::default(),
             rng,
             #[cfg(test)]
@@ -131,10 +136,20 @@ impl World {
         if host.process.is_some() || host.start(truth, seed).is_err() {
             return;
         }
-        if host.cluster.rosters().archive().is_some() {
+        let has_archive = host.cluster.rosters().archive().is_some();
+        if self.store.is_some() {
+            self.archive_in_turn(me);
+        } else if has_archive {
             self.tell(me, Input::Archived(None));
         }
         self.attach(me);
+    }
+
+    fn archive_in_turn(&mut self, node: NodeId) {
+        self.tend_archive(node);
+        let due = self.now.plus_ms(REST_MS);
+        self.host(node).process.iter_mut().for_each(|process| process.archive_timer = due);
+        self.schedule(due, node, Happening::Archive);
     }
 
     /// Connects the application to the node's process, and sets that process's timers.
@@ -208,6 +223,10 @@ impl World {
                 self.set_timer(node, role);
             }
             Happening::Application => self.feed(node),
+            Happening::Archive if host.process.iter().any(|it| it.archive_timer <= now) => {
+                self.archive_in_turn(node)
+            }
+            Happening::Archive => {}
         }
     }
 
@@ -283,7 +302,10 @@ impl World {
             Output::Sealing(sealing) => {
                 host.process.iter_mut().for_each(|process| process.sealing = sealing.clone())
             }
-            Output::Notes(_) | Output::Replays(_) | Output::Seen(_) | Output::CannotSaveVotes => {}
+            Output::Seen(seen) => {
+                host.process.iter_mut().for_each(|process| process.seen = Some(seen.clone()))
+            }
+            Output::Notes(_) | Output::Replays(_) | Output::CannotSaveVotes => {}
             Output::Refilling(logs) => {
                 host.process.iter_mut().for_each(|process| process.refilling = Some(logs.clone()))
             }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{LogStore, State};
 use crate::segment::Segment;
-use crate::{Catalog, Label, SEGMENT_BLOCKS, SignedBlock};
+use crate::{Catalog, Label, SignedBlock};
 
 const SUFFIX: &str = ".archived";
 const SEALED_FILE: &str = "sealed";
@@ -51,10 +51,11 @@ pub struct Receipt {
 
 /// Which blocks a file had at one time, and in which frames.
 #[derive(PartialEq, Eq)]
-pub struct Slots(u64, Vec<u64>);
+pub struct Slots(Range<u64>, Vec<u64>);
 
 #[derive(Default)]
 pub(super) struct Archiving {
+    file_blocks: u64,
     /// The time in the name of each stub.
     stubs: BTreeMap<u64, Time>,
     /// By the end of each gap that no peer fills.
@@ -69,17 +70,17 @@ struct Search {
 }
 
 impl Archiving {
-    pub fn load(names: &[String]) -> Self {
+    pub fn load(names: &[String], file_blocks: u64) -> Self {
         let stub = |name: &String| {
             let (file, closed) = name.strip_suffix(SUFFIX)?.split_once('-')?;
-            let file = file.parse().ok().filter(|&it| it < u64::MAX / SEGMENT_BLOCKS)?;
+            let file = file.parse().ok().filter(|&it| it < u64::MAX / file_blocks)?;
             Some((file, Time(closed.parse().ok()?)))
         };
-        Self { stubs: names.iter().filter_map(stub).collect(), ..Self::default() }
+        Self { file_blocks, stubs: names.iter().filter_map(stub).collect(), ..Self::default() }
     }
 
     pub fn until(&self) -> u64 {
-        self.stubs.last_key_value().map_or(0, |(file, _)| (file + 1) * SEGMENT_BLOCKS)
+        self.stubs.last_key_value().map_or(0, |(file, _)| (file + 1) * self.file_blocks)
     }
 }
 
@@ -101,7 +102,7 @@ impl Receipt {
 impl Slots {
     /// Damaged ones too.
     pub fn blocks(&self) -> impl Iterator<Item = u64> {
-        (self.0 * SEGMENT_BLOCKS..).zip(&self.1).filter(|slot| *slot.1 != 0).map(|slot| slot.0)
+        self.0.clone().zip(&self.1).filter(|slot| *slot.1 != 0).map(|slot| slot.0)
     }
 }
 
@@ -136,6 +137,11 @@ impl LogStore {
         self.0.state.lock().segments.iter().copied().collect()
     }
 
+    /// The numbers of the blocks that belong in a file.
+    pub fn blocks_in(&self, file: u64) -> Range<u64> {
+        file * self.file_blocks()..(file + 1) * self.file_blocks()
+    }
+
     /// The files that have stubs, and when the last block of each closed.
     pub fn stubs(&self) -> BTreeMap<u64, Time> {
         self.0.state.lock().archiving.stubs.clone()
@@ -152,7 +158,8 @@ impl LogStore {
     }
 
     pub fn slots(&self, file: u64) -> io::Result<Slots> {
-        Ok(Slots(file, self.try_read(file * SEGMENT_BLOCKS, Segment::slots)?.unwrap_or_default()))
+        let blocks = self.blocks_in(file);
+        Ok(Slots(blocks.clone(), self.try_read(blocks.start, Segment::slots)?.unwrap_or_default()))
     }
 
     /// Durably notes that the archive has the file of the receipt's last block. No block before its end is
@@ -167,12 +174,12 @@ impl LogStore {
     }
 
     fn add_stub(&self, last: &Head, save: impl FnOnce(&str) -> io::Result<()>) -> io::Result<()> {
-        let (file, closed) = (last.blocks.saturating_sub(1) / SEGMENT_BLOCKS, last.closed);
+        let (file, closed) = (last.blocks.saturating_sub(1) / self.file_blocks(), last.closed);
         save(&stub_name(file, closed))?;
         let _writing = self.0.writing.lock();
         let former = {
             let archiving = &mut self.0.state.lock().archiving;
-            archiving.sought.retain(|&end, _| end > (file + 1) * SEGMENT_BLOCKS);
+            archiving.sought.retain(|&end, _| end > (file + 1) * self.file_blocks());
             archiving.stubs.insert(file, closed).filter(|&it| it != closed)
         };
         former.map_or(Ok(()), |it| self.0.folder.remove(&stub_name(file, it)))
@@ -185,12 +192,12 @@ impl LogStore {
         read: impl FnOnce(&Catalog) -> Option<T>,
     ) -> Option<(Receipt, T)> {
         let closed = *self.0.state.lock().archiving.stubs.get(&file)?;
-        let stub = Segment(self.0.folder.existing(&stub_name(file, closed)).ok()??);
+        let stub = Segment(self.0.folder.existing(&stub_name(file, closed)).ok()??, 0);
         let length = u64::from(u32::from_le_bytes(stub.read(0, 4).ok()?.try_into().ok()?));
         let catalog = |range: Range<u64>| {
             stub.read(4 + length + range.start, range.end - range.start).ok().map(Bytes::from)
         };
-        let found = read(&Catalog(&catalog))?;
+        let found = read(&Catalog(&catalog, self.file_blocks()))?;
         Some((decode(&stub.read(4, length.min(MAX_RECEIPT_BYTES)).ok()?).ok()?, found))
     }
 
@@ -198,14 +205,14 @@ impl LogStore {
     /// Whether it did.
     pub fn drop_file(&self, slots: &Slots) -> io::Result<bool> {
         let _writing = self.0.writing.lock();
-        let blocks = slots.0 * SEGMENT_BLOCKS..(slots.0 + 1) * SEGMENT_BLOCKS;
+        let (blocks, file) = (&slots.0, slots.0.start / self.file_blocks());
         let is_passed = self.tail().is_some_and(|tail| tail.number() >= blocks.end);
-        let has_stub = self.0.state.lock().archiving.stubs.contains_key(&slots.0);
+        let has_stub = self.0.state.lock().archiving.stubs.contains_key(&file);
         let has_aside = !self.frames_aside(blocks.start..=blocks.end - 1).is_empty();
-        if !is_passed || !has_stub || has_aside || self.slots(slots.0)? != *slots {
+        if !is_passed || !has_stub || has_aside || self.slots(file)? != *slots {
             return Ok(false);
         }
-        self.remove_segment(slots.0)?;
+        self.remove_segment(file)?;
         let mut state = self.0.state.lock();
         state.whole_from = state.whole_from.max(blocks.end);
         state.damaged.retain(|number| !blocks.contains(number));
@@ -262,7 +269,7 @@ impl LogStore {
     /// The first block whose [date](Self::dated) may be known.
     pub fn first_dated(&self) -> Option<u64> {
         let stub = self.0.state.lock().archiving.stubs.keys().next().copied();
-        self.first().into_iter().chain(stub.map(|file| (file + 1) * SEGMENT_BLOCKS - 1)).min()
+        self.first().into_iter().chain(stub.map(|file| (file + 1) * self.file_blocks() - 1)).min()
     }
 
     /// A block, and when it closed: the one of this number, or else the last before it that ends an archived file.
@@ -270,8 +277,8 @@ impl LogStore {
         self.label(number).map(|label| (number, label.head.body.closed)).or_else(|| {
             let archiving = &self.0.state.lock().archiving;
             let (file, closed) =
-                archiving.stubs.range(..(number + 1) / SEGMENT_BLOCKS).next_back()?;
-            (number < archiving.until()).then_some(((file + 1) * SEGMENT_BLOCKS - 1, *closed))
+                archiving.stubs.range(..(number + 1) / self.file_blocks()).next_back()?;
+            (number < archiving.until()).then_some(((file + 1) * self.file_blocks() - 1, *closed))
         })
     }
 
@@ -282,7 +289,7 @@ impl LogStore {
         is_wanted: &dyn Fn() -> bool,
         mut check: impl FnMut(Packed) -> Option<T>,
     ) -> Option<T> {
-        let fork = self.read_stub(id.block / SEGMENT_BLOCKS, |it| it.fork(id));
+        let fork = self.read_stub(id.block / self.file_blocks(), |it| it.fork(id));
         let mut found = fork.and_then(|(_, fork)| check(fork));
         // A branch that a recovery has left may have been archived before that.
         let is_archived = || {

@@ -5,15 +5,16 @@
 //! the new name is durable too.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 
 use inquest_check::Cluster;
 use inquest_log::Log;
 
 use super::{LogStore, State, parity, segment_name};
+use crate::SignedBlock;
 use crate::cold::{Cooler, Stored};
 use crate::segment::{Segment, for_certain};
-use crate::{SEGMENT_BLOCKS, SignedBlock};
 
 pub(super) const DRAFT_FILE: &str = "draft";
 /// It exists while the draft's new name may not be durable.
@@ -51,7 +52,7 @@ impl LogStore {
 
     /// Whether a file may be waiting for [`LogStore::compact`].
     pub fn may_compact(&self) -> bool {
-        self.0.state.lock().next_to_compact().is_some()
+        self.0.state.lock().next_to_compact(self.file_blocks()).is_some()
     }
 
     /// See [`Shelf::has_room`](crate::Shelf::has_room).
@@ -81,10 +82,12 @@ impl LogStore {
         if self.0.state.lock().has_draft {
             return Err(interrupted("is being compacted already"));
         }
-        let Some((index, until)) = self.0.state.lock().next_to_compact() else { return Ok(None) };
+        let Some((index, until)) = self.0.state.lock().next_to_compact(self.file_blocks()) else {
+            return Ok(None);
+        };
         let cluster = self.0.caches.workshop.cluster.lock().clone();
         let cluster = cluster.ok_or_else(|| io::Error::other("the rules are not known"))?;
-        let start = index * SEGMENT_BLOCKS;
+        let start = index * self.file_blocks();
         let done = start + self.try_read(start, Segment::compacted)?.unwrap_or(0);
         self.0.state.lock().compacted.insert(index, done);
         if done >= until {
@@ -92,7 +95,8 @@ impl LogStore {
             return self.protect(index).map(|()| None);
         }
         self.end_renaming()?;
-        let draft = Segment::draft(self.0.folder.file(DRAFT_FILE)?, until - start)?;
+        let draft = Segment(self.0.folder.file(DRAFT_FILE)?, self.file_blocks())
+            .into_draft(until - start)?;
         self.0.state.lock().has_draft = true;
         let span = if index == 0 { Span::After(None) } else { Span::StaysWhole };
         let (store, copied) = (self.clone(), Vec::new());
@@ -122,23 +126,22 @@ impl LogStore {
 
 impl State {
     /// A file, and the end of its blocks that may be cold. One that is still being filled has to wait.
-    fn next_to_compact(&self) -> Option<(u64, u64)> {
+    fn next_to_compact(&self, file_blocks: u64) -> Option<(u64, u64)> {
         let filling = [Some(self.whole_from), self.last_filled].map(|above| {
-            above.filter(|_| !self.is_complete()).map(|it| it.saturating_sub(1) / SEGMENT_BLOCKS)
+            above.filter(|_| !self.is_complete()).map(|it| it.saturating_sub(1) / file_blocks)
         });
-        let old = self.segments.range(..self.cold_before.div_ceil(SEGMENT_BLOCKS)).rev();
-        old.map(|&index| (index, self.cold_before.min((index + 1) * SEGMENT_BLOCKS))).find(
+        let old = self.segments.range(..self.cold_before.div_ceil(file_blocks)).rev();
+        old.map(|&index| (index, self.cold_before.min((index + 1) * file_blocks))).find(
             |&(index, until)| {
                 self.compacted.get(&index) < Some(&until)
                     && !filling.contains(&Some(index))
-                    && self.may_rewrite(index)
+                    && self.may_rewrite(index * file_blocks..(index + 1) * file_blocks)
             },
         )
     }
 
     /// A block that is aside is known by its place in the file. A damaged one still has sound pages.
-    fn may_rewrite(&self, index: u64) -> bool {
-        let (start, end) = (index * SEGMENT_BLOCKS, (index + 1) * SEGMENT_BLOCKS);
+    fn may_rewrite(&self, Range { start, end }: Range<u64>) -> bool {
         self.aside.range((start, 0)..(end, 0)).next().is_none()
             && self.damaged.range(start..end).next().is_none()
     }
@@ -147,9 +150,9 @@ impl State {
 impl Compaction {
     /// Deals with one block. True at the end. After an error it is of no further use.
     fn step(&mut self) -> io::Result<bool> {
-        let number = self.index * SEGMENT_BLOCKS + self.copied.len() as u64;
+        let number = self.index * self.store.file_blocks() + self.copied.len() as u64;
         let is_past_tail = self.store.tail().is_none_or(|tail| number > tail.number());
-        if self.copied.len() as u64 == SEGMENT_BLOCKS || is_past_tail {
+        if self.copied.len() as u64 == self.store.file_blocks() || is_past_tail {
             return self.finish().map(|()| true);
         }
         let found = self.read(number).inspect_err(|_| _ = self.store.stored(number))?;
@@ -199,7 +202,7 @@ impl Compaction {
         self.draft.0.sync()?;
         self.store.0.folder.file(RENAMING_FILE)?;
         // Closing it frees its space, for which no writer should wait.
-        let _old = self.store.segment(self.index * SEGMENT_BLOCKS)?;
+        let _old = self.store.segment(self.index * self.store.file_blocks())?;
         self.store.0.folder.remove(&parity::file_name(self.index))?;
         self.replace()?;
         self.store.end_renaming()?;
@@ -207,10 +210,12 @@ impl Compaction {
     }
 
     fn replace(&self) -> io::Result<()> {
-        let (shared, start) = (&*self.store.0, self.index * SEGMENT_BLOCKS);
+        let (shared, start) = (&*self.store.0, self.index * self.store.file_blocks());
         let _writing = shared.writing.lock();
-        let is_same =
-            |it: &State| it.compacted.contains_key(&self.index) && it.may_rewrite(self.index);
+        let is_same = |it: &State| {
+            it.compacted.contains_key(&self.index)
+                && it.may_rewrite(self.store.blocks_in(self.index))
+        };
         let slots = self.store.try_read(start, Segment::slots)?;
         let slots = slots.filter(|_| is_same(&shared.state.lock()));
         let copied = self.copied.iter().copied().chain(std::iter::repeat(0));

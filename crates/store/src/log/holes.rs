@@ -5,7 +5,6 @@ use std::ops::Range;
 use inquest_log::Head;
 
 use super::{LogStore, State};
-use crate::SEGMENT_BLOCKS;
 use crate::segment::Segment;
 
 /// How many unreadable blocks one search passes, since a peer chooses where it starts.
@@ -84,7 +83,7 @@ impl LogStore {
     pub fn widen_hole(&self, hole: &Range<u64>) -> bool {
         // A span lies in one file, and some of its blocks may have stayed whole.
         let compacted = self.read(hole.end, Segment::compacted).unwrap_or(0);
-        let blocks = hole.end..hole.end - hole.end % SEGMENT_BLOCKS + compacted;
+        let blocks = hole.end..hole.end - hole.end % self.file_blocks() + compacted;
         let cold = blocks.filter_map(|number| Some((number, self.stored(number)?.recipe()?.0)));
         let stranded = Vec::from_iter(cold.take_while(|&(_, first)| first <= hole.end));
         let mut state = self.0.state.lock();
@@ -93,7 +92,7 @@ impl LogStore {
 
     /// Undoes that for the rest of a file, once its block `filled` is stored again.
     pub(super) fn narrow_holes(&self, filled: u64) {
-        let later = filled + 1..(filled + 1).next_multiple_of(SEGMENT_BLOCKS);
+        let later = filled + 1..(filled + 1).next_multiple_of(self.file_blocks());
         let mut sound = Vec::from_iter(self.0.state.lock().damaged.range(later).copied());
         sound.retain(|&number| {
             self.read(number, |it| it.block(number)).is_some_and(|it| it.is_cold())

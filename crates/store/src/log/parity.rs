@@ -10,7 +10,6 @@ use std::io;
 use serde::{Deserialize, Serialize};
 
 use super::LogStore;
-use crate::SEGMENT_BLOCKS;
 use crate::segment::{Segment, decode_frame};
 
 /// Rows are as wide as the largest frame after the snapshot, and at least as wide as a few sectors.
@@ -38,7 +37,7 @@ impl LogStore {
     /// Stores a missing or damaged block again, if the parity gives it. Whether it did.
     pub fn mend(&self, number: u64) -> bool {
         let restored = || {
-            let saved = self.0.folder.load(&file_name(number / SEGMENT_BLOCKS)).ok()??;
+            let saved = self.0.folder.load(&file_name(number / self.file_blocks())).ok()??;
             let spans: Vec<Parity> = inquest_roster::decode(&saved).ok()?;
             let segment = self.segment(number).ok()??;
             decode_frame(&spans.iter().find_map(|it| it.restore(&segment, number))?.into(), number)
@@ -48,7 +47,7 @@ impl LogStore {
 
     /// Removes the parity of the file that has this block if it is damaged, so that it is made again.
     pub fn check_parity(&self, number: u64) -> io::Result<()> {
-        let (index, folder) = (number / SEGMENT_BLOCKS, &self.0.folder);
+        let (index, folder) = (number / self.file_blocks(), &self.0.folder);
         let name = file_name(index);
         if folder.existing(&name)?.is_some() && folder.load(&name)?.is_none() {
             folder.remove(&name)?;
@@ -59,7 +58,7 @@ impl LogStore {
 
     /// Makes the parity of a compacted file, unless it has one.
     pub(super) fn protect(&self, index: u64) -> io::Result<()> {
-        let (start, name) = (index * SEGMENT_BLOCKS, file_name(index));
+        let (start, name) = (index * self.file_blocks(), file_name(index));
         let is_due = self.0.folder.existing(&name)?.is_none();
         let Some(segment) = self.segment(start)?.filter(|_| is_due) else { return Ok(()) };
         let first_needed = |number| {
@@ -67,7 +66,7 @@ impl LogStore {
             Some((first.saturating_sub(1), number))
         };
         let spans: BTreeMap<_, _> =
-            (start..start + SEGMENT_BLOCKS).filter_map(first_needed).collect();
+            (start..start + self.file_blocks()).filter_map(first_needed).collect();
         let spans = spans.into_iter().filter_map(|(first, last)| Parity::of(&segment, first, last));
         let content = inquest_roster::encode(&spans.collect::<Vec<_>>());
         self.0.folder.save(&name, &content)?;

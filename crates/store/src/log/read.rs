@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use super::{LogStore, State, segment_name};
 use crate::cold::Stored;
 use crate::segment::{Found, Segment, for_certain};
-use crate::{Label, SEGMENT_BLOCKS, SignedBlock};
+use crate::{Label, SignedBlock};
 
 /// Further damage is noticed again once some of this has been repaired.
 const MAX_DAMAGED_BLOCKS: usize = 4096;
@@ -230,13 +230,13 @@ impl LogStore {
     /// The first block that may be stored. A file that cannot be read counts as full.
     pub fn first(&self) -> Option<u64> {
         let segments = self.0.state.lock().segments.clone();
-        segments.iter().map(|index| index * SEGMENT_BLOCKS).find_map(|start| {
+        segments.iter().map(|index| index * self.file_blocks()).find_map(|start| {
             // Mostly one slot settles it, and the file's table need not be read.
             let is_absent = matches!(self.try_read(start, |it| it.frame(start)), Ok(None));
             if !is_absent && !self.0.state.lock().damaged.contains(&start) {
                 return Some(start);
             }
-            let stored = self.stored_up_to(start + SEGMENT_BLOCKS - 1);
+            let stored = self.stored_up_to(start + self.file_blocks() - 1);
             stored.map_or(Some(start), |stored| stored.first().copied())
         })
     }
@@ -250,17 +250,19 @@ impl LogStore {
     pub fn try_last_before(&self, number: u64) -> io::Result<Option<u64>> {
         let Some(last) = number.checked_sub(1) else { return Ok(None) };
         let segments = self.0.state.lock().segments.clone();
-        let ends = segments.range(..=last / SEGMENT_BLOCKS).rev();
-        ends.map(|index| Ok(self.stored_up_to(last.min((index + 1) * SEGMENT_BLOCKS - 1))?.pop()))
-            .find_map(io::Result::transpose)
-            .transpose()
+        let ends = segments.range(..=last / self.file_blocks()).rev();
+        ends.map(|index| {
+            Ok(self.stored_up_to(last.min((index + 1) * self.file_blocks() - 1))?.pop())
+        })
+        .find_map(io::Result::transpose)
+        .transpose()
     }
 
     /// The blocks in the file of `last`, up to that one, but not those known to be damaged.
     fn stored_up_to(&self, last: u64) -> io::Result<Vec<u64>> {
         let frames = self.try_read(last, Segment::slots)?.unwrap_or_default();
         let state = self.0.state.lock();
-        let slots = (last - last % SEGMENT_BLOCKS..=last).zip(frames);
+        let slots = (last - last % self.file_blocks()..=last).zip(frames);
         let stored = slots.filter(|(number, frame)| *frame != 0 && !state.damaged.contains(number));
         Ok(stored.map(|slot| slot.0).collect())
     }
@@ -276,7 +278,7 @@ impl LogStore {
     ) -> io::Result<Option<T>> {
         let Some(segment) = self.segment(number)? else { return Ok(None) };
         for_certain(read(&segment)).map_err(|error| {
-            self.0.folder.failed("read", &segment_name(number / SEGMENT_BLOCKS))(error)
+            self.0.folder.failed("read", &segment_name(number / self.file_blocks()))(error)
         })
     }
 

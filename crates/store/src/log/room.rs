@@ -3,7 +3,7 @@
 use std::io;
 
 use super::{LogStore, segment_name};
-use crate::{SEGMENT_BLOCKS, Space};
+use crate::Space;
 
 impl LogStore {
     /// That of its disk.
@@ -20,14 +20,14 @@ impl LogStore {
 
     /// Whether [`LogStore::shed`] would remove any.
     pub fn has_files_before(&self, number: u64) -> bool {
-        self.0.state.lock().segments.first().is_some_and(|&file| file < number / SEGMENT_BLOCKS)
+        self.0.state.lock().segments.first().is_some_and(|&file| file < number / self.file_blocks())
     }
 
     /// Removes the files that hold only blocks before `number`, but never the tail's. Unlike expired
     /// blocks, these are lacking from then on.
     pub fn shed(&self, number: u64) -> io::Result<()> {
         let number = number.min(self.tail().map_or(0, |tail| tail.number()));
-        let first_kept = number - number % SEGMENT_BLOCKS;
+        let first_kept = number - number % self.file_blocks();
         self.retain_aside(|aside| aside >= first_kept)?;
         let _writing = self.0.writing.lock();
         {
@@ -37,7 +37,8 @@ impl LogStore {
             state.given_up.clear();
             state.setbacks += 1;
         }
-        let mut old = self.files().into_iter().filter(|&file| file < first_kept / SEGMENT_BLOCKS);
+        let mut old =
+            self.files().into_iter().filter(|&file| file < first_kept / self.file_blocks());
         old.try_for_each(|file| self.remove_segment(file))
     }
 }

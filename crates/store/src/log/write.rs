@@ -6,7 +6,7 @@ use inquest_log::Head;
 
 use super::{LogStore, parity, segment_name};
 use crate::segment::Segment;
-use crate::{Label, SEGMENT_BLOCKS, SignedBlock};
+use crate::{Label, SignedBlock};
 
 impl LogStore {
     /// Makes `block` the tail, with one sync if it follows the old one.
@@ -94,7 +94,7 @@ impl LogStore {
 
     fn write_runs(&self, blocks: &[SignedBlock]) -> io::Result<()> {
         let same_file = |a: &SignedBlock, b: &SignedBlock| {
-            a.number() / SEGMENT_BLOCKS == b.number() / SEGMENT_BLOCKS
+            a.number() / self.file_blocks() == b.number() / self.file_blocks()
         };
         for run in blocks.chunk_by(same_file) {
             let (first, last) = (&run[0], &run[run.len() - 1]);
@@ -135,7 +135,7 @@ impl LogStore {
         let (old, first_kept) = {
             let mut state = self.0.state.lock();
             let all = state.tail.take_if(|tail| tail.number() < number).is_some();
-            let first_kept = if all { u64::MAX } else { number - number % SEGMENT_BLOCKS };
+            let first_kept = if all { u64::MAX } else { number - number % self.file_blocks() };
             state.floor = if all { 0 } else { number };
             state.given_up.retain(|_| !all);
             state.lost_end.take_if(|_| all);
@@ -147,8 +147,9 @@ impl LogStore {
         if first_kept == u64::MAX {
             self.0.length.remove()?;
         }
-        self.remove_stubs(first_kept / SEGMENT_BLOCKS)?;
-        old.range(..first_kept / SEGMENT_BLOCKS).try_for_each(|&index| self.remove_segment(index))
+        self.remove_stubs(first_kept / self.file_blocks())?;
+        old.range(..first_kept / self.file_blocks())
+            .try_for_each(|&index| self.remove_segment(index))
     }
 
     /// Takes the last intact block as the tail, and drops what comes after it.
@@ -180,16 +181,16 @@ impl LogStore {
             tracing::error!("{error}");
         }
         self.0.length.set(first);
-        let (index, segments) = (first / SEGMENT_BLOCKS, self.0.state.lock().segments.clone());
+        let (index, segments) = (first / self.file_blocks(), self.0.state.lock().segments.clone());
         let dropped = segments.range(index + 1..).rev().try_for_each(|&later| {
-            let (start, end) = (later * SEGMENT_BLOCKS, (later + 1) * SEGMENT_BLOCKS);
+            let (start, end) = (later * self.file_blocks(), (later + 1) * self.file_blocks());
             match self.frames_aside(start..=end - 1).is_empty() {
                 true => self.remove_segment(later),
                 false => self.write(start, |segment| segment.clear(start..end)),
             }
         });
         let dropped = dropped.and_then(|()| {
-            self.write(first, |segment| segment.clear(first..(index + 1) * SEGMENT_BLOCKS))
+            self.write(first, |segment| segment.clear(first..(index + 1) * self.file_blocks()))
         });
         self.0.state.lock().damaged.retain(|&damaged| damaged < first);
         self.0.state.lock().given_up.retain(|hole| hole.end < first);
@@ -223,15 +224,16 @@ impl LogStore {
 
     /// Changes the file for a block, making it if need be.
     fn write(&self, number: u64, change: impl Fn(&Segment) -> io::Result<()>) -> io::Result<()> {
-        let index = number / SEGMENT_BLOCKS;
-        if index >= u64::MAX / SEGMENT_BLOCKS {
+        let index = number / self.file_blocks();
+        if index >= u64::MAX / self.file_blocks() {
             return Err(io::Error::new(ErrorKind::InvalidInput, "no log is that long"));
         }
         self.end_renaming()?;
         let segment = match self.segment(number)? {
             Some(segment) => segment,
             None => {
-                let segment = Segment(self.0.folder.file(&segment_name(index))?);
+                let segment =
+                    Segment(self.0.folder.file(&segment_name(index))?, self.file_blocks());
                 self.0.caches.close(self.0.id, index);
                 self.0.state.lock().segments.insert(index);
                 segment

@@ -3,7 +3,7 @@
 use inquest_proto::Role;
 use inquest_proto::copies::Wholeness;
 use inquest_roster::{
-    LogEnds, Member, NodeId, NotedHead, Racks, Roster, SecretKey, Standing, Time,
+    LogEnds, Member, NodeId, NotedHead, Racks, Roster, Rosters, SecretKey, Standing, Time,
 };
 use inquest_seal::expiry_ms;
 use rand::Rng;
@@ -25,7 +25,7 @@ impl Site {
         let member = Member { name, address, key: key.public(), standing: Standing::Active };
         if self.sign(|roster, _| roster.nodes.push(member)) {
             let host = Host::new(node, key, &self.world.cluster, self.world.rng.random());
-            self.world.hosts.push(host);
+            self.world.hosts.push(Host { file_blocks: self.world.hosts[0].file_blocks, ..host });
             self.start(&[node]);
             self.await_the_roster();
         }
@@ -129,9 +129,7 @@ impl Site {
         change(&mut roster, &mut racks);
         let ends = self.log_ends(&roster);
         let next = last.extended_placing(last.format(), &root_key(), roster, ends, &racks).unwrap();
-        let will_run = |&&it: &&NodeId| self.process(it).is_some() || !last.latest().is_active(it);
-        let duties = [last.duties(), next.duties()];
-        if duties.iter().any(|it| it.notaries().iter().filter(will_run).count() < it.quorum()) {
+        if !self.has_quorum_in(last) || !self.has_quorum_in(&next) {
             return false;
         }
         self.world.spread(next.clone());
@@ -146,6 +144,13 @@ impl Site {
             is_heard.then_some(message)
         });
         true
+    }
+
+    /// Nodes that are off the roster now count as running.
+    pub(super) fn has_quorum_in(&self, rosters: &Rosters) -> bool {
+        let (duties, roster) = (rosters.duties(), self.world.cluster.roster());
+        let will_run = |&&it: &&NodeId| self.process(it).is_some() || !roster.is_active(it);
+        duties.notaries().iter().filter(will_run).count() >= duties.quorum()
     }
 
     /// The sealed heads under the keys that `next` ends, and the ends of all logs if it keeps more.

@@ -9,6 +9,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::Site;
+use super::archive::STORE;
 
 const CONFIRMATION_MS: u64 = 6_000;
 
@@ -43,6 +44,9 @@ impl Site {
             if let Some((_, text)) = old.filter(|_| self.world.rng.random_ratio(1, 4)) {
                 self.write(node, text, false);
             }
+            if self.world.store.is_some() && self.world.rng.random_ratio(1, 3) {
+                self.churn(node);
+            }
             self.write(node, format!("evict(kept, t{})", self.writes.len()), true);
         }
         self.wait(CONFIRMATION_MS, |site| {
@@ -60,6 +64,9 @@ impl Site {
 
     pub(super) fn note_confirmations(&mut self) {
         for (node, time, changes) in std::mem::take(&mut self.world.history.confirmed) {
+            let Some(place) = self.writes.iter().position(|it| it.change == changes[0]) else {
+                continue;
+            };
             let store = self.process(node).unwrap().node.shelf.pages(node).unwrap();
             let head = store.head().unwrap().body;
             let log = Log::new(&head, &store);
@@ -69,8 +76,7 @@ impl Site {
             let notaries = notaries.filter(|&it| self.process(it).is_some());
             let provers =
                 self.keepers(node).into_iter().skip(1).take(COPIES).chain(notaries).collect();
-            let write = self.writes.iter_mut().find(|it| it.change == changes[0]).unwrap();
-            write.confirmed = Some(Confirmation { time, block, provers });
+            self.writes[place].confirmed = Some(Confirmation { time, block, provers });
         }
     }
 
@@ -84,7 +90,7 @@ impl Site {
         }
     }
 
-    /// For each write, the disks that have a sound copy of its block.
+    /// For each write, the disks that have a sound copy of its block, and the store if it has one.
     pub(super) fn holders(&self) -> Vec<Vec<NodeId>> {
         let shelves = self.world.nodes().map(|node| self.shelf(node)).collect_vec();
         let holders = |write: &Write| {
@@ -92,7 +98,9 @@ impl Site {
                 let copy = shelves[keeper.index()].pages(write.node).zip(write.confirmed.as_ref());
                 copy.is_some_and(|(copy, it)| copy.block_of(&it.block.body).is_some())
             };
-            self.world.nodes().filter(has).collect()
+            let archived =
+                write.confirmed.iter().filter(|it| self.is_archived(write.node, &it.block.body));
+            self.world.nodes().filter(has).chain(archived.map(|_| STORE)).collect()
         };
         self.writes.iter().map(holders).collect()
     }
@@ -122,8 +130,12 @@ impl Site {
         for keeper in self.world.nodes() {
             let Some(copy) = self.shelf(keeper).pages(owner) else { continue };
             let aside = copy.heads_aside().map(|it| name(&it.body)).join(" ");
+            let stubs = copy.stubs().into_keys().collect_vec();
             let left = copy.branches().map(|it| runs(&it)).collect_vec();
-            tracing::info!("{keeper:?} has {}; aside {aside}; left {left:?}", runs(&copy));
+            tracing::info!(
+                "{keeper:?} has {}; aside {aside}; left {left:?}; stubs {stubs:?}",
+                runs(&copy)
+            );
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use inquest_log::{Head, Log, Pages, Read};
 use inquest_roster::Format;
-use inquest_store::{LogStore, SEGMENT_BLOCKS};
+use inquest_store::LogStore;
 
 use super::Context;
 
@@ -37,7 +37,8 @@ impl Compactor {
         }
         let Some(tail) = store.head().map(|tail| tail.body) else { return };
         let extent = (
-            [store.whole_from(), store.first().unwrap_or(0)].map(|it| it.div_ceil(SEGMENT_BLOCKS)),
+            [store.whole_from(), store.first().unwrap_or(0)]
+                .map(|it| it.div_ceil(store.file_blocks())),
             tail.closed.0 / REVIEW_MS,
             context.now.0 / REVIEW_MS,
         );
@@ -45,7 +46,7 @@ impl Compactor {
             return;
         }
         let before = |age_ms| snapshot_aged(&tail, &store.in_passing(), age_ms).unwrap_or(0);
-        let in_whole_files = before(WHOLE_MS) / SEGMENT_BLOCKS * SEGMENT_BLOCKS;
+        let in_whole_files = before(WHOLE_MS) / store.file_blocks() * store.file_blocks();
         store.set_cold_before(in_whole_files.max(before(WHOLE_MS + PART_MS)));
         if store.may_compact() {
             let (store, life) = (store.clone(), Arc::downgrade(&self.life));

@@ -4,7 +4,7 @@
 //! long the log is and however often the node restarts.
 
 use inquest_roster::{Time, decode, encode};
-use inquest_store::{LogStore, SEGMENT_BLOCKS};
+use inquest_store::LogStore;
 
 /// Six days.
 const PASS_MS: u64 = 6 * 86_400_000;
@@ -65,7 +65,7 @@ impl Scrubber {
                 break;
             };
             bytes += store.check(number).unwrap_or(USUAL_BYTES);
-            if number.is_multiple_of(SEGMENT_BLOCKS)
+            if number.is_multiple_of(store.file_blocks())
                 && let Err(error) = store.check_parity(number)
             {
                 tracing::error!("{error}");

@@ -5,9 +5,10 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 
 use bytes::Bytes;
-use inquest_archive::{Found, Listing, Objects, Version};
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
+
+use super::{Found, Listing, Objects, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -45,6 +46,8 @@ pub struct State {
     pub requests: u64,
     /// The requests that fail, and how.
     pub faults: Option<(Range<u64>, Fault)>,
+    /// Then only one of so many of those does, drawn by its number.
+    pub rarity: u64,
     pub forbids_deleting: bool,
     pub stalls_uploads: bool,
     /// The objects that have any of these in their names are refused.
@@ -73,7 +76,11 @@ impl Store {
         most: usize,
         part: fn(&str) -> Option<&str>,
     ) -> io::Result<Listing> {
-        let all = self.names(&format!("{folder}/"));
+        let (start, end) = (format!("{folder}/"), format!("{folder}0"));
+        let stands = |it: &(_, &Vec<Option<_>>)| it.1.last().is_some_and(Option::is_some);
+        let all = Vec::from_iter(
+            self.state().objects.range(start..end).filter(stands).map(|it| it.0.clone()),
+        );
         let mut parts = all.iter().filter_map(|it| part(&it[folder.len() + 1..])).dedup();
         let names = parts.by_ref().take(most).map(String::from).collect();
         let listing = Listing { names, is_cut: parts.next().is_some() };
@@ -86,6 +93,8 @@ impl Store {
     ) -> io::Result<T> {
         let state = &mut *self.state();
         let fault = state.faults.clone().filter(|it| it.0.contains(&state.requests)).map(|it| it.1);
+        let draw = state.requests.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        let fault = fault.filter(|_| draw.is_multiple_of(state.rarity.max(1)));
         state.requests += 1;
         match fault {
             Some(Fault::Refused) => Err(ErrorKind::StorageFull.into()),
@@ -123,8 +132,14 @@ impl Objects for Store {
         })
     }
 
-    fn replace(&self, _: &str, _: Bytes) -> io::Result<()> {
-        panic!("a keeper overwrites nothing")
+    fn replace(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        assert!(name.ends_with("/seals/last"), "a keeper overwrites nothing");
+        self.request(|state, fault| {
+            if fault != Some(Fault::Dropped) {
+                state.objects.entry(name.into()).or_default().push(Some(spoiled(bytes, fault)));
+            }
+            Ok(())
+        })
     }
 
     fn read(
@@ -138,7 +153,8 @@ impl Objects for Store {
                 return Ok(Found::Withheld("InvalidObjectState".into()));
             }
             let Some(all) = state.objects.get(name) else { return Ok(Found::Absent) };
-            let version = version.as_ref().map_or(all.len() - 1, |it| it.parse().unwrap());
+            let version =
+                version.as_ref().map_or(all.len() - 1, |it| it.parse().unwrap_or(usize::MAX));
             let bytes = all.get(version).cloned().flatten().unwrap_or_default();
             if range.start as usize >= bytes.len() {
                 return Ok(Found::Absent);
