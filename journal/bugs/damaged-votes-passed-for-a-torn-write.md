@@ -13,4 +13,13 @@ Nor would the mark of an empty disk do: with it, the notaries of a young cluster
 
 **Tests.** `a_counted_journal_tells_damage_from_any_power_loss` and `notaries_with_damaged_journals_seal_no_height_twice`.
 
-**Cost.** One small write without a sync for each save, and two syncs of the folder for each base. A power loss can leave the count too low, by what the system had not written back yet, and damage to those entries then still passes.
+**Cost.** One small write without a sync for each save, and two syncs of the folder for each base.
+
+## After a power loss
+
+The count is never synced, so a power loss could leave it too low, and damage to up to half a minute of votes still passed.
+Each write of the journal now ends with a trailer in the same file, which says how many entries were durable before it, and shares its sync. That costs one more page for each sync, and no wait.
+The same test now also damages the journal after a power loss.
+
+Damage to the very last write leaves the same bytes as a tear of it. Such a notary has forgotten its votes in one seal, which [the tolerated number](../../docs/trust.md#limits-of-the-seal) allows for.
+To tell the two apart would take a second sync before each vote is sent.

@@ -5,17 +5,23 @@
 //! Replay stops at the first entry that fails, so a torn tail, entries left over from another base,
 //! and anything after either are all ignored. Emptying the journal therefore costs no I/O, and
 //! writes land on space that is already allocated, which makes their syncs cheaper.
+//!
+//! A [counted](Journal::counted) one also has a *trailer*, at the next multiple of 4 KiB after its entries: how many
+//! of them were durable before the last write. It shares that write's sync, so it outlasts a power loss.
 
 use std::io;
 use std::sync::Arc;
 
 use inquest_roster::Hash;
 
-use crate::folder::read_all;
+use crate::folder::{intact, read_all, with_checksum};
 use crate::length::Length;
 use crate::{DiskFile, Folder};
 
 const ENTRY_HEADER_BYTES: usize = 8;
+const TRAILER_STEP: u64 = 4 << 10;
+/// The base, the count and a checksum.
+const TRAILER_BYTES: usize = size_of::<Hash>() + 8 + 4;
 
 /// After a burst, the file is cut back to this.
 const MAX_IDLE_BYTES: u64 = 16 << 20;
@@ -32,16 +38,33 @@ pub struct Journal {
     entries: u64,
     /// How many of them have been durable, if the journal is [counted](Journal::counted).
     length: Option<Length>,
+    base: Hash,
+    /// How many are known to have been durable, by a trailer or by a sync.
+    durable_entries: u64,
+    trailer_at: Option<u64>,
 }
 
 impl Journal {
     pub fn open(folder: &Folder, name: &str) -> io::Result<Self> {
         let (file, folder, name) = (folder.file(name)?, folder.clone(), name.to_owned());
         let (durable_bytes, unsynced, checksum, entries, length) = Default::default();
-        Ok(Self { folder, name, file, durable_bytes, unsynced, checksum, entries, length })
+        let (base, durable_entries, trailer_at) = Default::default();
+        Ok(Self {
+            folder,
+            name,
+            file,
+            durable_bytes,
+            unsynced,
+            checksum,
+            entries,
+            length,
+            base,
+            durable_entries,
+            trailer_at,
+        })
     }
 
-    /// One that can tell whether it [has lost entries](Self::has_lost_entries), by a count in a second file.
+    /// One that can tell whether it [has lost entries](Self::has_lost_entries), by its trailer and a count in a second file.
     pub fn counted(folder: &Folder, name: &str) -> io::Result<Self> {
         let length = Some(Length::open(folder, &format!("{name}-length"))?);
         Ok(Self { length, ..Self::open(folder, name)? })
@@ -49,11 +72,12 @@ impl Journal {
 
     /// Whether the replay has ended before an entry that was durable. Ask before the next append.
     pub fn has_lost_entries(&self) -> bool {
-        self.length.as_ref().is_some_and(|it| it.count() > self.entries)
+        self.length.as_ref().is_some_and(|it| it.count().max(self.durable_entries) > self.entries)
     }
 
     /// Call this before the next base becomes durable, or a crash just then would pass for damage.
     pub fn forget_count(&mut self) -> io::Result<()> {
+        self.trailer_at.take().map_or(Ok(()), |at| self.file.write(at, &[0; TRAILER_BYTES]))?;
         self.length.as_ref().map_or(Ok(()), Length::remove)
     }
 
@@ -68,6 +92,11 @@ impl Journal {
             self.append(entry);
             entries.push(entry.to_vec());
             rest = after;
+        }
+        let places = (0..bytes.len()).step_by(TRAILER_STEP as usize);
+        let trailers = places.filter_map(|at| Some((self.count_in(&bytes[at..])?, at as u64)));
+        if let Some((count, at)) = trailers.max() {
+            (self.durable_entries, self.trailer_at) = (count, Some(at));
         }
         Ok(entries)
     }
@@ -97,18 +126,34 @@ impl Journal {
         if self.unsynced.is_empty() {
             return Ok(());
         }
-        let synced =
-            self.file.write(self.durable_bytes, &self.unsynced).and_then(|()| self.file.sync());
-        synced.map_err(self.folder.failed("write", &self.name))?;
+        self.write().map_err(self.folder.failed("write", &self.name))?;
         self.durable_bytes += self.unsynced.len() as u64;
+        self.durable_entries = self.entries;
         self.unsynced.clear();
         self.unsynced.shrink_to(KEPT_BUFFER_BYTES);
         self.length.iter().for_each(|it| it.set(self.entries));
         Ok(())
     }
 
+    fn write(&mut self) -> io::Result<()> {
+        self.file.write(self.durable_bytes, &self.unsynced)?;
+        if self.length.is_some() {
+            let end = self.durable_bytes + self.unsynced.len() as u64;
+            let at = *self.trailer_at.insert(end.next_multiple_of(TRAILER_STEP));
+            let trailer = [&self.base.0[..], &self.durable_entries.to_le_bytes()].concat();
+            self.file.write(at, &with_checksum(&trailer))?;
+        }
+        self.file.sync()
+    }
+
+    /// That of the trailer with which `bytes` begin, if it is for this base.
+    fn count_in(&self, bytes: &[u8]) -> Option<u64> {
+        let count = intact(bytes.get(..TRAILER_BYTES)?)?.strip_prefix(&self.base.0)?;
+        count.try_into().ok().map(u64::from_le_bytes)
+    }
+
     fn start(&mut self, base: Hash) {
-        (self.durable_bytes, self.entries) = (0, 0);
+        (self.base, self.durable_bytes, self.entries, self.durable_entries) = (base, 0, 0, 0);
         self.unsynced.clear();
         self.checksum = crc32fast::hash(&base.0);
     }
@@ -200,6 +245,14 @@ mod tests {
             write(&disk).unwrap();
             disk.folder().file("votes").unwrap().write(offset, &[0xee]).unwrap();
             assert!(has_lost(&disk), "at {offset}");
+        }
+        // After a power loss, that holds for all but the last write.
+        for (seed, offset) in (0..100).zip([0, 5, 100, 1_000, 5_000].into_iter().cycle()) {
+            let disk = MemoryDisk::new(seed);
+            write(&disk).unwrap();
+            disk.lose_power();
+            disk.folder().file("votes").unwrap().write(offset, &[0xee]).unwrap();
+            assert!(has_lost(&disk), "at {offset}, with seed {seed}");
         }
     }
 
