@@ -49,6 +49,8 @@ pub enum FormerKeys {
 struct Keeper {
     /// The head of the next block to get from it.
     wanted: Head,
+    /// That block is under no later roster version.
+    version: u32,
     /// The first that was wanted.
     top: Head,
     next_ask: Time,
@@ -62,6 +64,7 @@ impl Keeper {
     fn at(wanted: Head) -> Self {
         Self {
             wanted,
+            version: u32::MAX,
             top: wanted,
             next_ask: Time(0),
             timeouts: 0,
@@ -139,15 +142,16 @@ impl Gathering {
                             || is_linked(&top))
                 };
                 let mut next = blocks.iter().take(2).rfind(is_true).map(|block| *block.head());
-                let mut earned_ms = 0;
+                let (mut earned_ms, mut version) = (0, u32::MAX);
                 for (block, _) in fetch.verified(rosters, blocks.clone(), SignedBlock::outline) {
-                    next = Some(block.label.previous);
+                    (next, version) = (Some(block.label.previous), block.label.head.roster_version);
                     earned_ms += MS_PER_BLOCK + block.packed_bytes() as u64 / BYTES_PER_MS;
                     remnants.add_fetched(&block);
                 }
                 if let Some((mut keeper, next)) = self.keepers.remove(&from).zip(next) {
                     (keeper.wanted, keeper.next_ask, keeper.timeouts) = (next, Time(0), 0);
                     keeper.patience_ms += earned_ms;
+                    keeper.version = keeper.version.min(version);
                     self.keepers.insert(from, keeper);
                 }
             }
@@ -182,7 +186,7 @@ impl Gathering {
             let waited_ms = now.ms_since(*keeper.first_asked.get_or_insert(now));
             let is_awaited = rosters.latest().is_active(node)
                 || rosters.latest().is_retired(node) && waited_ms < keeper.patience_ms;
-            is_awaited && remnants.may_need(&keeper.wanted)
+            is_awaited && remnants.may_need(&keeper.wanted, keeper.version)
         });
         for (&node, keeper) in self.keepers.iter_mut().filter(|(_, it)| it.next_ask <= now) {
             out.push((node, CopyMessage::Fetch(keeper.fetch(self.store.owner()))));

@@ -6,7 +6,7 @@ use std::iter::successors;
 use std::sync::Arc;
 
 use inquest_check::seal::{LossKind, SealedLoss};
-use inquest_log::{Head, Log, Page, PageRef, PageSet, Pages, Read, Unchanged};
+use inquest_log::{BlockInfo, Head, Log, Page, PageRef, PageSet, Pages, Read, Unchanged};
 use inquest_roster::{Position, Rosters, Time};
 use inquest_rules::Tuple;
 use inquest_store::{LogStore, SignedBlock};
@@ -19,20 +19,22 @@ use crate::recorder::Recorder;
 
 /// The writes that can still be read, back to the latest snapshot among them. A damaged page costs only
 /// its own writes, and one of a snapshot not even those. A block that the sealed log is proven to lack
-/// counts only for keys that no other has, whatever its date.
+/// counts only for keys that no other has, whatever its date. Where nothing proves that, the later era wins.
 pub(crate) struct Remnants {
     store: LogStore,
     rosters: Rosters,
     pub sealed: Head,
     /// Of the blocks that keepers have given.
     fetched: PageSet,
-    /// By the time at which each block was closed, and its number. On one branch both rise together.
-    blocks: BTreeMap<(Time, u64), (Option<Head>, Vec<Stranded>)>,
+    blocks: BTreeMap<Place, (Option<Head>, Vec<Stranded>)>,
     /// The latest block that needs no earlier one.
-    base: Option<(Time, u64)>,
+    base: Option<Place>,
     /// The head before and after each block that was read, by its number.
     read: BTreeMap<u64, [Head; 2]>,
 }
+
+/// A block's era, when it closed, and how many blocks it ends. On one branch they all rise together.
+type Place = (u32, Time, u64);
 
 /// What a node goes on with, when it cannot rebuild its state.
 #[derive(Default)]
@@ -68,9 +70,13 @@ impl Remnants {
         Ok(remnants)
     }
 
-    /// Whether the block that ends in `head`, or one before it, can matter.
-    pub fn may_need(&self, head: &Head) -> bool {
-        head.blocks > 0 && Some((head.closed, head.blocks)) > self.base
+    /// Whether the block that ends in `head`, or one before it, can matter. It is under no later roster `version`.
+    pub fn may_need(&self, head: &Head, version: u32) -> bool {
+        head.blocks > 0 && Some(self.place(head, version)) > self.base
+    }
+
+    fn place(&self, head: &Head, version: u32) -> Place {
+        (self.rosters.era_of(version), head.closed, head.blocks)
     }
 
     pub fn add_fetched(&mut self, block: &SignedBlock) {
@@ -88,11 +94,14 @@ impl Remnants {
     /// `store` has the block, if any does.
     fn add(&mut self, block: &SignedBlock, store: Option<&LogStore>) {
         let (pages, head) = (block.page_set(), block.head());
-        let Some(info) = block.outline_from(&pages).filter(|_| self.may_need(head)) else { return };
+        let version = block.label.head.roster_version;
+        let Some(info) = block.outline_from(&pages).filter(|_| self.may_need(head, version)) else {
+            return;
+        };
         let writes = info.has_snapshot.then(|| standing_in(block, store)).flatten();
         let mut writes = writes.or_else(|| writes_in(block)).unwrap_or_default();
         place_in(&info, &mut writes, &self.rosters);
-        let (place, is_left) = ((head.closed, head.blocks), self.is_left(head));
+        let (place, is_left) = (self.place(head, version), self.is_left(head));
         self.read.extend((!is_left).then(|| (block.number(), [block.label.previous, *head])));
         if info.is_self_contained() && !is_left {
             (self.blocks, self.base) = (self.blocks.split_off(&place), Some(place));
@@ -111,7 +120,7 @@ impl Remnants {
     /// The heads before and after each run of blocks up to the sealed one that nobody has whole, the latest first.
     pub fn holes(&self) -> Vec<(Head, Head)> {
         let (mut holes, mut end) = (Vec::new(), self.sealed);
-        let base = self.base.map_or(0, |(_, blocks)| blocks);
+        let base = self.base.map_or(0, |(.., blocks)| blocks);
         let read = self.read.range(..self.sealed.blocks).rev().map(|(_, heads)| *heads);
         for [previous, head] in read.chain([[Head::EMPTY; 2]]) {
             holes.extend((base.max(head.blocks) < end.blocks).then_some((head, end)));
@@ -123,13 +132,13 @@ impl Remnants {
     pub fn remains(mut self) -> Remains {
         let (sealed, holes, mut blocks) =
             (self.sealed, self.holes(), std::mem::take(&mut self.blocks));
-        let base = self.base.map_or(0, |(_, blocks)| blocks);
+        let base = self.base.map_or(0, |(.., blocks)| blocks);
         for (start, end) in &holes {
             let mut sound = sound_writes(&self, [sealed, *end], start.blocks.max(base)..end.blocks);
             sound.iter_mut().for_each(|(info, writes)| place_in(info, writes, &self.rosters));
-            blocks.extend(
-                sound.into_iter().map(|(it, writes)| ((it.closed, it.number + 1), (None, writes))),
-            );
+            let place =
+                |it: &BlockInfo| (self.rosters.era_of(it.roster_version), it.closed, it.number + 1);
+            blocks.extend(sound.into_iter().map(|(it, writes)| (place(&it), (None, writes))));
         }
         let mut last_writes = LastWrites::default();
         let mut blocks = Vec::from_iter(blocks.into_values().rev());
@@ -226,7 +235,7 @@ pub(crate) fn carry_past_oversize(
 mod tests {
     use inquest_log::{Entry, Packer, Record};
     use inquest_roster::{
-        Incarnation, Member, NodeId, Roster, SecretKey, Signed, Standing, Timing,
+        Era, Incarnation, Member, NodeId, Roster, SecretKey, Signed, Standing, Timing,
     };
     use inquest_rules::{Cause, Event, Program};
     use inquest_store::{Label, MemoryDisk, Shelf};
@@ -235,35 +244,72 @@ mod tests {
 
     #[test]
     fn a_block_of_a_left_branch_overturns_no_sealed_write_although_its_date_is_later() {
+        let sealed = branch(0, &[("cost(0, 1)", 10), ("cost(1, 9)", 20)]);
+        let left = branch(0, &[("cost(0, 1)", 10), ("cost(1, 7)", 30), ("cost(2, 7)", 40)]);
+        let found = left.iter().rev().chain(sealed.iter().rev());
+        assert_eq!(
+            standing(&sealed[1], found),
+            ["cost(0, 1)", "cost(1, 9)", "cost(2, 7)"].map(tuple)
+        );
+    }
+
+    /// The clocks were behind after a restore.
+    #[test]
+    fn of_two_branches_that_nothing_links_to_the_sealed_head_the_later_era_wins() {
+        let sealed = branch(
+            1,
+            &[("cost(0, 1)", 10), ("cost(1, 9)", 20), ("cost(3, 9)", 25), ("cost(4, 9)", 26)],
+        );
+        let left = branch(0, &[("cost(0, 1)", 10), ("cost(1, 7)", 30)]);
+        assert_eq!(standing(&sealed[3], [&left[1], &sealed[1]]), [tuple("cost(1, 9)")]);
+    }
+
+    /// Version 1 begins an era.
+    fn rosters() -> Rosters {
+        let (root, key) = (SecretKey::from_seed([0; 32]), SecretKey::from_seed([1; 32]).public());
+        let (name, address) = ("r-0".into(), "host:1".into());
+        let nodes = [Member { name, key, address, standing: Standing::Active }].into();
         let (program, timing) = ("input cost(to: int -> cost: int).".to_owned(), Timing::default());
-        let roster = Roster { version: 0, nodes: [].into(), operators: vec![], program, timing };
-        let program = Program::parse(&roster.program).unwrap();
-        let tuple = |text| program.parse_tuple(text, &roster).unwrap();
-        let branch = |writes: &[(_, u64)]| {
-            let mut packer = Packer::new();
-            let block = |&(text, time): &(_, u64)| {
-                let (previous, incarnation) = (packer.head(), Incarnation::default());
-                let event = Event { tuple: tuple(text), present: true, cause: Cause::Input };
-                let (position, entry) = (previous.end, Entry::Event { event, note: None });
-                packer.push(&Record { position, time: Time(time), step: position, entry });
-                let block = packer.close(Time(time), incarnation, 0);
-                let (signer, body, signature) = (NodeId(0), block.head, Default::default());
-                let head = Signed { signer, roster_version: 0, incarnation, body, signature };
-                SignedBlock { label: Label { head, previous }, pages: block.pages }
-            };
-            Vec::from_iter(writes.iter().map(block))
+        let first = Roster { version: 0, nodes, operators: vec![], program, timing };
+        let (height, time, horizon, table, unheard) = Default::default();
+        let era = Some(Era { height, time, horizon, table, unheard });
+        Rosters::found(&root, first)
+            .unwrap()
+            .extended_recovering(&root, era, vec![], vec![])
+            .unwrap()
+    }
+
+    fn tuple(text: &str) -> Tuple {
+        let rosters = rosters();
+        Program::parse(&rosters.latest().program)
+            .unwrap()
+            .parse_tuple(text, rosters.latest())
+            .unwrap()
+    }
+
+    /// A block for each write, at its time.
+    fn branch(roster_version: u32, writes: &[(&str, u64)]) -> Vec<SignedBlock> {
+        let mut packer = Packer::new();
+        let block = |&(text, time): &(_, u64)| {
+            let (previous, incarnation) = (packer.head(), Incarnation::default());
+            let event = Event { tuple: tuple(text), present: true, cause: Cause::Input };
+            let (position, entry) = (previous.end, Entry::Event { event, note: None });
+            packer.push(&Record { position, time: Time(time), step: position, entry });
+            let block = packer.close(Time(time), incarnation, roster_version);
+            let (signer, body, signature) = (NodeId(0), block.head, Default::default());
+            let head = Signed { signer, roster_version, incarnation, body, signature };
+            SignedBlock { label: Label { head, previous }, pages: block.pages }
         };
-        let sealed = branch(&[("cost(0, 1)", 10), ("cost(1, 9)", 20)]);
-        let left = branch(&[("cost(0, 1)", 10), ("cost(1, 7)", 30), ("cost(2, 7)", 40)]);
-        let (key, address) = (SecretKey::from_seed([1; 32]).public(), "host:1".into());
-        let nodes =
-            [Member { name: "r-0".into(), key, address, standing: Standing::Active }].into();
-        let first = Roster { nodes, ..roster.clone() };
-        let rosters = Rosters::found(&SecretKey::from_seed([0; 32]), first).unwrap();
+        writes.iter().map(block).collect()
+    }
+
+    fn standing<'a>(
+        sealed: &SignedBlock,
+        found: impl IntoIterator<Item = &'a SignedBlock>,
+    ) -> Vec<Tuple> {
         let store = Shelf::open(&MemoryDisk::new(0).folder()).unwrap().log(NodeId(0)).unwrap();
-        let mut remnants = Remnants::read(&store, *sealed[1].head(), &rosters).unwrap();
-        left.iter().rev().chain(sealed.iter().rev()).for_each(|block| remnants.add_fetched(block));
-        let standing = remnants.remains().standing;
-        assert_eq!(standing, ["cost(0, 1)", "cost(1, 9)", "cost(2, 7)"].map(tuple));
+        let mut remnants = Remnants::read(&store, *sealed.head(), &rosters()).unwrap();
+        found.into_iter().for_each(|block| remnants.add_fetched(block));
+        remnants.remains().standing
     }
 }
