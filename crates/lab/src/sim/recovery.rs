@@ -105,7 +105,7 @@ impl World {
     pub fn survey(&self, told: impl Fn(NodeId, &mut Inventory)) -> Survey {
         let mut survey = Survey::new(self.cluster.rosters());
         for (host, process) in self.nodes().filter_map(|node| self.answering(node)) {
-            let (shelf, sealing) = (&process.node.shelf, (*process.sealing).clone());
+            let (shelf, sealing) = (&process.reaching_shelf(), (*process.sealing).clone());
             let latest = process.seal.as_ref().map(|it| &**it.seal());
             let status = &process.status;
             let wall = Time(status.clock.0.saturating_sub_signed(status.clock_offset_ms));
@@ -125,7 +125,7 @@ impl World {
         {
             for (node, links) in wanted {
                 let proofs =
-                    self.answering(node).map(|(_, it)| survey::links(&it.node.shelf, &links));
+                    self.answering(node).map(|(_, it)| survey::links(&it.reaching_shelf(), &links));
                 survey.add_links(node, &links, proofs.unwrap_or_default());
             }
         }

@@ -183,7 +183,9 @@ impl Life {
             }
         }
         if self.unannounced == 0 && self.recorder.next_deadline() <= now.steady {
-            self.recorder.give_owed_choices(now, &self.store);
+            if let Some(span) = self.recorder.give_owed_choices(now, &self.store) {
+                self.losses.add(lost_writes(span))?;
+            }
             self.recorder.tick(now, &mut self.keeper, out)?;
         }
         self.keeper.replicator.tick(now.steady, &mut self.keeper.outbox);

@@ -170,23 +170,23 @@ impl Recorder {
     }
 
     /// Gives a write that was taken once before. A choice outlives its causes, so one that the rules no longer allow
-    /// is logged without any, if the caller `may_keep` it and the roster lets it.
+    /// is logged without any, if the caller `may_keep` it and the roster lets it. Says whether it was.
     fn give_again(
         &mut self,
         tuple: &Tuple,
         present: bool,
         note: Option<Box<Note>>,
         may_keep: bool,
-    ) -> Result<(), Refused> {
+    ) -> Result<bool, Refused> {
         let outcome = self.give(tuple, present, note.clone());
         let LogWriter { cluster, signer, version, has_admitted_loss, .. } = &self.scribe;
         if matches!(outcome, Err(Refused::Unmet { .. }))
             && may_keep
             && cluster.rosters().lets_keep_choices(signer.node, *version, *has_admitted_loss)
         {
-            return self.scribe.run(&Step::KeptChoice(tuple), note, None);
+            return self.scribe.run(&Step::KeptChoice(tuple), note, None).map(|()| true);
         }
-        outcome
+        outcome.map(|()| false)
     }
 
     /// A drop that names a value takes no other. It is refused, since that value may only have yet to come

@@ -33,6 +33,8 @@ pub(super) struct LostLog {
     pub keepers: BTreeSet<NodeId>,
     /// Those that have given what they have, and lack a block.
     pub tried: BTreeSet<NodeId>,
+    /// Those that have said that they lack the last block. Only their parts are read.
+    pub lacking: BTreeSet<NodeId>,
     /// A keeper of a part that nothing proves, and that the roster does not list.
     pub unlisted: Option<NodeId>,
     /// Whether nothing was left of it that links the rest to the present log.
@@ -135,7 +137,7 @@ impl LostLog {
                 "{name} has a part of this node's lost log; to ask about its time, run `inquest recover --restored`"
             );
         }
-        is_part.then_some(end)
+        (is_part && (self.lacking.contains(&keeper) || self.tried.contains(&keeper))).then_some(end)
     }
 
     pub fn stop(&mut self) {

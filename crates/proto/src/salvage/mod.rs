@@ -316,10 +316,12 @@ impl Salvage {
 
     fn fetched(&mut self, keeper: NodeId, fetch: Fetch, blocks: Vec<SignedBlock>) {
         let given = blocks.first().map(|block| *block.head());
-        if let Some(end) = given.filter(|&it| Some(it) == self.lost_log.end)
-            && self.may_read(keeper, &end)
-        {
-            self.begin_reading(keeper, Branch::of_lost_log(end, end, &self.own), None);
+        if let Some(end) = self.lost_log.end.filter(|&it| it == fetch.head) {
+            if given != Some(end) {
+                self.lost_log.lacking.insert(keeper);
+            } else if self.may_read(keeper, &end) {
+                self.begin_reading(keeper, Branch::of_lost_log(end, end, &self.own), None);
+            }
         }
         let owner = self.own.store.owner();
         let awaited = self.branches.extract_if(keeper..=keeper, |_, job| {

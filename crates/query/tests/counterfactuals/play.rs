@@ -36,7 +36,9 @@ impl Played {
 
     /// Fails with the place of such a choice.
     fn play(case: &Case) -> Result<Self, usize> {
-        let stage = Stage::of(case.nodes + case.idle, &rules_of(&case.program, false), &[]);
+        // The recorded digests name the cluster, whose identity depends on its first format.
+        let (format, rules) = (inquest_roster::Format::Fifth, rules_of(&case.program, false));
+        let stage = Stage::in_format(format, case.nodes + case.idle, &rules, &[]);
         let (past, steps, starts) = (Past::new(case), Vec::new(), Vec::new());
         let mut played = Self { past, from: stage.now, stage, case: case.clone(), steps, starts };
         for (index, step) in case.story.iter().chain([&Step::Wait(2 * BLOCK_MS)]).enumerate() {

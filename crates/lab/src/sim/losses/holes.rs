@@ -145,7 +145,7 @@ fn a_part_of_a_lost_log_that_turns_up_is_reported_and_can_be_read() {
     trial.recover();
     let now = trial.world.history.latest_seal().unwrap().horizon();
     assert_eq!(trial.shown(&writes, writes[1].1), ([true, true, false], false));
-    assert_eq!(trial.shown(&writes, now), ([false; 3], true));
+    assert_eq!(trial.shown(&writes, now), ([true; 3], true));
 }
 
 /// Block 63 has the only way to all before it.

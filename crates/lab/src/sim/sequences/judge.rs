@@ -162,7 +162,11 @@ impl Site {
 
     pub(super) fn ask(&self, subject: Subject, from: Time, to: Time) -> Answer {
         let (world, cluster) = (&self.world, &self.world.cluster);
-        let scope = Scope { from, to, lookback_ms: cluster.roster().timing.lookback_ms };
+        // A lookback into files that have expired before the retention was raised meets a gap.
+        let kept_ms =
+            to.ms_since(self.world.store.as_ref().map_or(Time(0), |_| self.expired_until));
+        let scope =
+            Scope { from, to, lookback_ms: cluster.roster().timing.lookback_ms.min(kept_ms) };
         let (question, seal) = (Question { subject, scope }, self.seal().unwrap());
         let asked = ask_through(cluster, seal, 1, &question, true, &[], everyone(world));
         asked.expect("the time is sealed").verdict.answer

@@ -85,8 +85,12 @@ impl Site {
         let before = self.holders();
         fault(self);
         let after = self.holders();
+        let expired_until = self.world.store.as_ref().map(|_| self.expired_until);
         for (write, (before, after)) in self.writes.iter_mut().zip(before.iter().zip(after)) {
-            write.is_destroyed = after.is_empty() && (write.is_destroyed || !before.is_empty());
+            // Small files expire. Such a write is then only in snapshots, whose copies are not counted.
+            let has_expired = write.confirmed.iter().any(|it| Some(it.time) < expired_until);
+            write.is_destroyed =
+                after.is_empty() && (write.is_destroyed || !before.is_empty() || has_expired);
         }
     }
 

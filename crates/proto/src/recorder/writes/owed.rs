@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::ops::Range;
 
+use inquest_check::LostSpan;
 use inquest_log::{Key, Log, Note, Read, Record, Unchanged, UnchangedReader};
 use inquest_roster::{Position, Signer, Time};
 use inquest_store::LogStore;
@@ -91,13 +92,15 @@ impl Recorder {
     }
 
     /// Gives those that the rules have come to allow. `store` is the node's own log.
-    pub(crate) fn give_owed_choices(&mut self, now: Moment, store: &LogStore) {
+    ///
+    /// If it gives any without causes, it says since when they were lacking. The caller admits that.
+    pub(crate) fn give_owed_choices(&mut self, now: Moment, store: &LogStore) -> Option<LostSpan> {
         if self.writes.owed.since().is_none() || now.steady < self.writes.owed.next_try {
-            return;
+            return None;
         }
         self.keep_time(now);
         if self.is_halted() || !self.has_room() {
-            return;
+            return None;
         }
         let (head, pages) = (self.head(), store.in_passing());
         if let Err(error) = self.writes.owed.read(&Log::new(&head, &pages), store) {
@@ -119,7 +122,7 @@ impl Recorder {
         // The list does not say which of them a liar has left.
         let Signer { rosters, node, .. } = &self.scribe.signer;
         let may_keep = !rosters.readmits(*node, 0, rosters.latest().version);
-        due.into_iter().for_each(|choice| self.try_owed(choice, may_keep));
+        let from = due.into_iter().filter_map(|choice| self.try_owed(choice, may_keep)).min();
         let owed = &mut self.writes.owed;
         match next {
             Some(next) => owed.next_key = Key::from_slice(next.tuple.key()),
@@ -134,14 +137,20 @@ impl Recorder {
         if self.scribe.position() > before {
             self.want(now.steady);
         }
+        let until = self.scribe.time;
+        from.map(|from| LostSpan { from: from.min(until.minus_ms(1)), until })
     }
 
-    fn try_owed(&mut self, choice: Unchanged, may_keep: bool) {
-        if self.give_again(&choice.tuple, true, choice.owed.clone(), may_keep).is_ok() {
+    /// Gives its first time, if it is logged without causes.
+    fn try_owed(&mut self, choice: Unchanged, may_keep: bool) -> Option<Time> {
+        let outcome = self.give_again(&choice.tuple, true, choice.owed.clone(), may_keep);
+        let kept = choice.first_given.filter(|_| outcome == Ok(true));
+        if outcome.is_ok() {
             self.list(Unchanged { owed: None, ..choice });
         } else if self.writes.owed.relisted_from.is_some() {
             self.log_pieces(&choice);
         }
+        kept
     }
 
     /// Puts a key on the list, or takes it off.
