@@ -45,7 +45,7 @@ pub use model::{
     Settled, Slice, Unsettled,
 };
 pub use obstacles::{Needs, Obstacle, Way};
-pub use pattern::Pattern;
+pub use pattern::{Layout, Pattern, Patterns};
 pub use program::{Invalid, Program};
 pub use shortfall::Shortfall;
 pub use syntax::ParseError;

@@ -1,5 +1,6 @@
 //! Sets of tuples, described by some of their columns.
 
+mod set;
 mod shape;
 
 use std::cmp::Ordering;
@@ -11,6 +12,7 @@ use inquest_roster::short::{Short, same};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+pub use self::set::{Layout, Patterns};
 pub(crate) use self::shape::Shape;
 use crate::{Table, TableId, Tuple, Type, Value};
 
@@ -370,6 +372,20 @@ mod tests {
             }
             assert_eq!(one.with_peer(NodeId(7)).peer(), one.is_message().then_some(NodeId(7)));
         }
+    }
+
+    #[test]
+    fn a_set_has_the_keys_that_one_of_its_patterns_matches() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(3);
+        let mut matched = 0;
+        for _ in 0..5_000 {
+            let all = [(); 4].map(|()| Pattern::try_from(any_spelled(&mut rng)).unwrap());
+            let (set, key) = (Patterns::from_iter(all[1..].iter().cloned()), all[0].given_key());
+            let is_matched = all[1..].iter().any(|it| it.matches_key(key));
+            assert_eq!(set.has_key(key), is_matched, "{all:?}");
+            matched += usize::from(is_matched);
+        }
+        assert!(matched > 100, "{matched}");
     }
 
     /// A search for an address searches for each of these in turn.

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use self::by_node::ByNode;
 pub use self::chains::{Chain, Chains, Span};
 pub use self::fetch::{NotesReply, NotesRequest, Wanted};
-pub use self::filed::{Either, FleetFetch, FleetPages, Guesses, Reading};
+pub use self::filed::{Either, FleetFetch, FleetPages, Guesses, Reading, Sought, Source};
 pub(crate) use self::flat::Flat;
 pub use self::index::mirror_image;
 pub use self::own::{in_own_pages, misnoted, omits_receiver};

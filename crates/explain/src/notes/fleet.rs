@@ -62,7 +62,8 @@ impl<'w> Graph<'w> {
     }
 
     fn filed_notes(&mut self, query: &NotesQuery) -> Option<Result<Arc<FleetNotes>, Unfiled>> {
-        let [notes, lacks] = match self.look_up(query.topics(), [query.from, query.to])? {
+        let keys = Vec::from_iter(query.plain_keys());
+        let [notes, lacks] = match self.look_up(query.topics(), &keys, [query.from, query.to])? {
             Ok(found) => found,
             Err(unfiled) => return Some(Err(unfiled)),
         };

@@ -28,5 +28,5 @@ mod volume;
 pub use self::account::{Arrival, Limits};
 pub use self::builder::{Builder, Carried, Round, of_logs};
 pub use self::entry::{Fact, Filed, Topic};
-pub use self::lookup::{FleetRequest, Found, Lag, Lookup, Trees};
+pub use self::lookup::{FleetRequest, Found, Lag, Lookup, Trees, input_keys};
 pub use self::volume::{Volume, VolumeHeader, VolumeRef};

@@ -11,9 +11,9 @@ use inquest_log::Read;
 use inquest_log::notes::fleet::{Fact, Lookup, Topic};
 use inquest_lookups::{LogQuery, Task};
 use inquest_roster::{Format, NodeId, Time};
-use inquest_rules::TableId;
+use inquest_rules::{Pattern, TableId};
 use inquest_sealed::Cluster;
-use inquest_sealed::notes::{Chains, Either, FleetPages, Reading};
+use inquest_sealed::notes::{Chains, Either, FleetPages, Reading, Sought, Source};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
@@ -33,7 +33,7 @@ pub struct Lookups {
     pub pages: FleetPages,
     /// Whether those are all that it may read.
     pub is_offline: bool,
-    read: Mutex<HashMap<Lookup, Arc<Reading>>>,
+    read: Mutex<HashMap<Sought, Arc<Reading>>>,
     lacking: Mutex<HashSet<Lookup>>,
     /// What these still lack is done without.
     asked: Mutex<HashSet<Lookup>>,
@@ -61,16 +61,19 @@ impl Lookups {
     }
 
     /// What it gives becomes a part of the proof.
-    fn reading(&self, lookup: &Lookup, cluster: &Cluster) -> Read<Arc<Reading>> {
-        if let Some(known) = self.read.lock().get(lookup) {
+    fn reading(&self, sought: &Sought, cluster: &Cluster) -> Read<Arc<Reading>> {
+        if let Some(known) = self.read.lock().get(sought) {
             return Ok(known.clone());
         }
         let (pages, memo) = (&self.pages, cluster.memo());
         let found = match self.is_offline {
-            true => Arc::new(Reading::of(lookup, pages, memo, |it| pages.has_all(it))?),
-            false => Reading::shared(lookup, &Either(pages, cluster.fleet_pages()), memo)?,
+            true => Arc::new(Reading::of(
+                sought,
+                Source { pages, memo, allows: &|it| pages.has_all(it) },
+            )?),
+            false => Reading::shared(sought, &Either(pages, cluster.fleet_pages()), memo)?,
         };
-        Ok(self.read.lock().entry(lookup.clone()).or_insert(found).clone())
+        Ok(self.read.lock().entry(sought.clone()).or_insert(found).clone())
     }
 
     /// Whether it has had to do without a page.
@@ -96,7 +99,7 @@ impl Prover<'_> {
         (receiver, table): (NodeId, TableId),
         times: [Time; 2],
     ) -> Filed<Vec<NodeId>> {
-        Some(self.look_up([vec![Topic::Sent(receiver)]], times)?.map(|[marks]| {
+        Some(self.look_up([vec![Topic::Sent(receiver)]], &[], times)?.map(|[marks]| {
             let has_sent = |fact: &Fact| matches!(fact, Fact::Sent(_, tables) if tables.has(table));
             let senders = marks.throughout().filter(|it| has_sent(&it.fact));
             senders.map(|it| it.node).sorted_unstable().dedup().collect()
@@ -105,12 +108,12 @@ impl Prover<'_> {
 
     /// In order, the nodes whose notes it lacks for some of a period.
     pub(crate) fn unfiled_nodes(&mut self, times: [Time; 2]) -> Filed<Vec<NodeId>> {
-        Some(self.look_up([vec![Topic::Lags]], times)?.map(|[lags]| self.lagging(&lags)))
+        Some(self.look_up([vec![Topic::Lags]], &[], times)?.map(|[lags]| self.lagging(&lags)))
     }
 
     /// By node, the roster versions of the blocks that cover a time.
     pub(super) fn filed_versions(&mut self, time: Time) -> Filed<Vec<(NodeId, u32)>> {
-        Some(self.look_up([vec![Topic::Lags, Topic::Versions]], [time; 2])?.map(|[found]| {
+        Some(self.look_up([vec![Topic::Lags, Topic::Versions]], &[], [time; 2])?.map(|[found]| {
             let lagging = self.lagging(&found);
             let versions = found.standing().filter_map(|it| match it.fact {
                 Fact::Version(version) => Some((it.node, version)),
@@ -142,39 +145,44 @@ impl Prover<'_> {
         lags.map(|it| it.node).dedup().collect()
     }
 
-    /// None while a page is wanted, as for all above.
+    /// None while a page is wanted, as for all above. Of inputs, it gives only those of some plain `keys`.
     pub fn look_up<const N: usize>(
         &mut self,
         topics: [Vec<Topic>; N],
+        keys: &[Pattern],
         [from, to]: [Time; 2],
     ) -> Filed<[Arc<Reading>; N]> {
         let Some(head) = self.seal.fleet_notes() else { return Some(Err(Unfiled::Earlier)) };
-        let all = topics.map(|topics| self.read_filed(Lookup { head, topics, from, to }));
+        let all = topics.map(|topics| {
+            let has_inputs = topics.iter().any(|it| matches!(it, Topic::Inputs(_)));
+            let keys = if has_inputs { keys.to_vec() } else { Vec::new() };
+            self.read_filed(Sought { lookup: Lookup { head, topics, from, to }, keys })
+        });
         let all: Result<Vec<_>, _> =
             all.into_iter().collect::<Option<Vec<_>>>()?.into_iter().collect();
         Some(all.map(|all| std::array::from_fn(|at| all[at].clone())))
     }
 
-    fn read_filed(&mut self, lookup: Lookup) -> Filed<Arc<Reading>> {
+    fn read_filed(&mut self, sought: Sought) -> Filed<Arc<Reading>> {
         let (own, cluster) = (&self.verifier.notes.lookups, self.cluster);
-        let read = || own.reading(&lookup, cluster);
-        let is_final = || own.is_offline || own.asked.lock().contains(&lookup);
-        let waited = |lack| match is_final() || own.lacking.lock().contains(&lookup) {
+        let (read, lookup) = (|| own.reading(&sought, cluster), &sought.lookup);
+        let is_final = || own.is_offline || own.asked.lock().contains(lookup);
+        let waited = |lack| match is_final() || own.lacking.lock().contains(lookup) {
             true => Err(lack),
-            false => self.findings.wait_for_notes(&lookup).map_or(Err(lack), |()| read()),
+            false => self.findings.wait_for_notes(lookup).map_or(Err(lack), |()| read()),
         };
         match read().or_else(waited) {
             Ok(found) => Some(Some(found).filter(|it| it.is_covered).ok_or(Unfiled::Earlier)),
             Err(_) if is_final() => {
                 own.is_withheld.store(true, Relaxed);
                 // This reads only the head, which would have told of a time that is too early.
-                let head = Lookup { topics: Vec::new(), from: Time(0), to: Time(0), ..lookup };
+                let head = Lookup { topics: Vec::new(), from: Time(0), to: Time(0), ..*lookup };
                 let is_known = cluster.rosters().has_format(0, Format::Fifth)
-                    || own.reading(&head, cluster).is_ok();
+                    || own.reading(&Sought { lookup: head, keys: Vec::new() }, cluster).is_ok();
                 Some(Err(if is_known { Unfiled::Withheld } else { Unfiled::Unknown }))
             }
             Err(_) => {
-                own.lacking.lock().insert(lookup);
+                own.lacking.lock().insert(sought.lookup);
                 self.wanted.push((NOTARIES, Task::Query(LogQuery::Notes(Box::default()))));
                 None
             }

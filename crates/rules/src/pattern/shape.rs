@@ -10,7 +10,7 @@ const KEY_COLUMNS: usize = COLUMNS + 5;
 const IS_MESSAGE: usize = KEY_COLUMNS + 5;
 
 /// The types in stored order, how many of them are the key, and whether that ends in a peer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize)]
 pub(crate) struct Shape(u64);
 
 impl Shape {

@@ -4,6 +4,7 @@
 //! decoded, and each decodes only the changes.
 
 mod guesses;
+mod leaves;
 mod pages;
 
 use std::collections::BTreeMap;
@@ -11,13 +12,15 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use inquest_log::notes::Dated;
-use inquest_log::notes::fleet::{Fact, Filed, Found, Lag, Lookup, Topic};
+use inquest_log::notes::fleet::{Fact, Filed, Found, Lag, Topic};
 use inquest_log::{Key, Page, PageRef, Pages, Read, Touched};
 use inquest_roster::{Hash, NodeId, Position, Time};
 use inquest_rules::{Program, TableId};
 use itertools::{EitherOrBoth, Itertools};
 
 pub use self::guesses::Guesses;
+use self::leaves::Proving;
+pub use self::leaves::{Sought, Source};
 pub use self::pages::{Either, FleetFetch, FleetPages};
 use super::selection::Selection;
 use super::{ByNode, FleetNotes, Note, Noted, NotesQuery};
@@ -33,7 +36,7 @@ pub struct Reading {
     /// Those of the period, by topic, node and time.
     later: Vec<Filed>,
     /// All that it has read, but for those of the snapshot.
-    pages: Vec<Arc<Page>>,
+    pages: Proving,
     /// Made when they are first needed.
     lags: OnceLock<Vec<Lag>>,
     plans: OnceLock<Vec<(Plan, Vec<NodeId>)>>,
@@ -43,13 +46,13 @@ type Plan = Arc<BTreeMap<TableId, Time>>;
 
 #[derive(Debug, Default)]
 struct Snapshot {
-    /// Of its tree and its topics.
+    /// Of its tree, its topics and their keys.
     name: Hash,
     /// By node and position.
     entries: Vec<Filed>,
     /// In order: those of the notes that a query lists in another way once they are old.
     eventful: Vec<Time>,
-    pages: Vec<Arc<Page>>,
+    pages: Proving,
 }
 
 impl NotesQuery {
@@ -61,44 +64,39 @@ impl NotesQuery {
 }
 
 impl Reading {
-    /// A snapshot is taken from the `memo` if it `has` all of that one's pages.
-    pub fn of(
-        lookup: &Lookup,
-        pages: &dyn Pages,
-        memo: &Memo,
-        has: impl Fn(&[Arc<Page>]) -> bool,
-    ) -> Read<Self> {
-        let touched = Touched::new(pages);
+    pub fn of(sought: &Sought, from: Source) -> Read<Self> {
+        let (lookup, touched) = (&sought.lookup, Touched::new(from.pages));
         let trees = lookup.trees(&touched)?;
         let top = trees.as_ref().and_then(|it| it.snapshot);
-        let snapshot =
-            top.map(|top| Snapshot::shared(lookup, top, pages, memo, has)).transpose()?;
-        let changes = trees.as_ref().map(|it| lookup.entries(&it.changes, &touched)).transpose()?;
+        let snapshot = top.map(|top| Snapshot::shared(sought, top, from)).transpose()?;
+        let (changes, mut pages) =
+            sought.entries(trees.as_ref().map_or(&[], |it| &it.changes), from)?;
+        pages.own.extend(touched.pages());
         let (mut recent, later): (Vec<_>, _) =
-            changes.into_iter().flatten().partition(|it| it.at <= lookup.from);
+            changes.into_iter().partition(|it| it.at <= lookup.from);
         recent.reverse();
         recent.dedup_by(|one, other| is_beside(one, other));
         recent.sort_by_key(place);
         let (is_covered, snapshot) = (trees.is_some(), snapshot.unwrap_or_default());
-        let (pages, lags, plans) = (touched.pages(), OnceLock::new(), OnceLock::new());
+        let (lags, plans) = (OnceLock::new(), OnceLock::new());
         Ok(Self { is_covered, snapshot, recent, later, pages, lags, plans })
     }
 
     /// The same for an asker that may read any pages, and whose questions share it.
-    pub fn shared(lookup: &Lookup, pages: &dyn Pages, memo: &Memo) -> Read<Arc<Self>> {
-        let key = Hash::of_value("reading of notes", lookup);
+    pub fn shared(sought: &Sought, pages: &dyn Pages, memo: &Memo) -> Read<Arc<Self>> {
+        let key = Hash::of_value("reading of notes", sought);
         if let Some(known) = memo.get(key) {
             return Ok(known);
         }
-        let read = Self::of(lookup, pages, memo, |_| true)?;
-        let weight: usize = read.pages.iter().map(|it| it.weight()).sum();
-        let bytes = size_of_val(&read.recent[..]) + size_of_val(&read.later[..]) + weight;
+        let read = Self::of(sought, Source { pages, memo, allows: &|_| true })?;
+        let bytes =
+            size_of_val(&read.recent[..]) + size_of_val(&read.later[..]) + read.pages.bytes();
         Ok(memo.keep(key, read, bytes))
     }
 
     /// They are its proof.
     pub fn pages(&self) -> impl Iterator<Item = &Arc<Page>> {
-        self.pages.iter().chain(&self.snapshot.pages)
+        self.pages.lists().chain(self.snapshot.pages.lists()).flatten()
     }
 
     /// By node and position: the last entry of each topic up to the period's start.
@@ -226,26 +224,19 @@ fn of_node(all: &[Filed], node: NodeId) -> &[Filed] {
 }
 
 impl Snapshot {
-    fn shared(
-        lookup: &Lookup,
-        top: PageRef,
-        pages: &dyn Pages,
-        memo: &Memo,
-        has: impl Fn(&[Arc<Page>]) -> bool,
-    ) -> Read<Arc<Self>> {
-        let name = Hash::of_value("snapshot of notes", &(top, &lookup.topics));
-        if let Some(known) = memo.get::<Self>(name).filter(|it| has(&it.pages)) {
+    fn shared(sought: &Sought, top: PageRef, from: Source) -> Read<Arc<Self>> {
+        let (topics, memo) = (&sought.lookup.topics, from.memo);
+        let name = Hash::of_value("snapshot of notes", &(top, topics, &sought.keys));
+        if let Some(known) = memo.get::<Self>(name).filter(|it| it.pages.lists().all(from.allows)) {
             return Ok(known);
         }
-        let touched = Touched::new(pages);
-        let mut entries = lookup.entries(&[top], &touched)?;
+        let (mut entries, pages) = sought.entries(&[top], from)?;
         entries.sort_by_cached_key(place);
         let is_plain =
             |it: &&Dated| matches!(it.what, Note::Input { present: true, before: None, .. });
         let eventful = entries.iter().filter_map(note_in).filter(|it| !is_plain(it));
         let eventful = eventful.map(|it| it.time).sorted_unstable().collect();
-        let pages = touched.pages();
-        let bytes = size_of_val(&entries[..]) + pages.iter().map(|it| it.weight()).sum::<usize>();
+        let bytes = size_of_val(&entries[..]) + pages.bytes();
         Ok(memo.keep(name, Self { name, entries, eventful, pages }, bytes))
     }
 }

@@ -2,26 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::HashSet;
-use inquest_log::Key;
 use inquest_roster::Time;
-use inquest_rules::{Kind, Pattern, Program, TableId};
+use inquest_rules::{Kind, Pattern, Patterns, Program, TableId};
 use itertools::Itertools;
 
 use super::{Note, Noted, NotesQuery};
 
 pub(super) struct Selection<'a> {
     query: &'a NotesQuery,
-    exact: HashSet<Key>,
-    others: BTreeMap<TableId, Vec<Pattern>>,
+    keys: Patterns,
 }
 
 impl<'a> Selection<'a> {
     pub fn new(query: &'a NotesQuery) -> Self {
-        let (exact, others): (Vec<_>, Vec<_>) = query.plain_keys().partition(Pattern::is_exact);
-        let exact = exact.iter().filter_map(Pattern::exact_key).map(Key::from_slice).collect();
-        let others = BTreeMap::from_iter(others.into_iter().into_group_map_by(Pattern::table));
-        Self { query, exact, others }
+        Self { query, keys: query.plain_keys().collect() }
     }
 
     /// For a note that is the last of its key at the query's start, or is later. `previous` is when the
@@ -30,10 +24,7 @@ impl<'a> Selection<'a> {
         let &NotesQuery { since, from, to, .. } = self.query;
         let is_listed = match what {
             Note::Input { tuple, present, .. } => {
-                let mut others = self.others.get(&tuple.table()).into_iter().flatten();
-                (*present || time > since)
-                    && (others.any(|it| it.matches_key(tuple.key()))
-                        || self.exact.contains(tuple.key()))
+                (*present || time > since) && self.keys.has_key(tuple.key())
             }
             Note::Reset { .. } => time > since,
             // The end of a reset is listed only if that is.

@@ -1,9 +1,10 @@
 //! Reading the notaries' log of the fleet's notes.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use inquest_check::notes::NotesQuery;
+use inquest_check::notes::{Lookup, NotesQuery, Reading, Sought, Source};
 use inquest_check::{Answer, Cluster, Proof, Question, Subject};
 use inquest_find::Walk;
 use inquest_log::notes::fleet::FleetRequest;
@@ -105,6 +106,63 @@ fn it_says_what_the_chains_say_at_any_age() {
             NotesQuery { keys: keys.collect(), since: times[0], from: times[1], to: times[2] };
         let [(one, requests), (other, _)] = [&filed, &chained].map(|it| it.notes_for(&query));
         assert_eq!((&one.earlier, &one.changes, requests), (&other.earlier, &other.changes, 0));
+    }
+}
+
+/// Filters of 512 prefixes come and go, towards any peer.
+fn filtered(format: Format) -> Stage {
+    let mut stage = Stage::in_format(format, 20, STANDARD, &DETOUR);
+    let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(3);
+    for _ in 0..120 {
+        for _ in 0..40 {
+            let [node, peer, low] = [8..20, 0..4, 0..256].map(|it| rng.random_range(it));
+            let text = format!("deny(r-{peer}, 20.{low}.0.0/{})", [16, 24][rng.random_range(0..2)]);
+            let write = if rng.random_bool(0.8) { Stage::put } else { Stage::retract };
+            write(&mut stage, node, &text);
+        }
+        stage.wait(1);
+    }
+    stage
+}
+
+#[test]
+fn keys_that_lie_scattered_are_found_as_in_the_chains() {
+    let [filed, chained] = [Format::Fifth, Format::Fourth].map(filtered);
+    let (rng, mut found) = (&mut rand_chacha::ChaCha8Rng::seed_from_u64(4), 0);
+    for _ in 0..40 {
+        let mut times = [(); 3].map(|()| filed.now.minus_ms(rng.random_range(1..120_000)));
+        times.sort();
+        let [one, other] = rng.random::<[u8; 2]>();
+        let always = [format!("deny(_, 20.{one}.0.1)"), format!("deny(_, 20.{other}.0.0/16)")];
+        let at_times = ["deny(r-1, _)", "deny(r-2, 20.7.0.1)", "deny(_, _)", "link(_)"];
+        let at_times = at_times.into_iter().filter(|_| rng.random_bool(0.2));
+        let keys = always.iter().map(String::as_str).chain(at_times).map(|it| filed.pattern(it));
+        let query =
+            NotesQuery { keys: keys.collect(), since: times[0], from: times[1], to: times[2] };
+        let [(one, requests), (other, _)] = [&filed, &chained].map(|it| it.notes_for(&query));
+        assert_eq!((&one.earlier, &one.changes, requests), (&other.earlier, &other.changes, 0));
+        found += usize::from(!one.earlier.is_empty() && !one.changes.is_empty());
+    }
+    assert!(found > 20, "{found}");
+}
+
+#[test]
+fn the_filters_of_other_prefixes_are_proof_and_are_not_listed() {
+    let stage = filtered(Format::Fifth);
+    let (notary, memo) = (Notary::of(&stage), stage.cluster.memo());
+    let head = stage.start(stage.question(Subject::Members)).seal().fleet_notes().unwrap();
+    let read = |keys: &str| {
+        let query = NotesQuery { keys: vec![stage.pattern(keys)], ..NotesQuery::default() };
+        let ([topics, _], to) = (query.topics(), stage.now);
+        let lookup = Lookup { head, topics, from: to.minus_ms(60_000), to };
+        let source = Source { pages: &notary.pages, memo, allows: &|_| true };
+        let found = Reading::of(&Sought { lookup, keys: query.keys }, source).unwrap();
+        (found.throughout().count(), BTreeSet::from_iter(found.pages().map(|it| it.id())))
+    };
+    let (all, proof) = read("deny(_, _)");
+    for prefix in ["20.1.0.0/16", "20.200.0.0/24"] {
+        let (own, pages) = read(&format!("deny(_, {prefix})"));
+        assert!(own > 0 && own * 100 < all && pages == proof, "{own} of {all}");
     }
 }
 

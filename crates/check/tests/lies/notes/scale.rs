@@ -48,8 +48,8 @@ fn set_cost(stage: &mut Stage, [one, other]: [usize; 2], cost: u32) {
     stage.put(other, &format!("link(r-{one}, {cost})"));
 }
 
-/// Inputs and first sends as under the standard load, and one new cost a second. No message is delivered.
-fn fleet() -> Stage {
+/// Inputs and first sends as under the standard load, one new cost a second, and some new filters. No message is delivered.
+fn fleet(filters_per_second: usize) -> Stage {
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let (mut stage, links) = linked(&mut rng);
     let owners = Vec::from_iter((0..PREFIXES).map(|_| rng.random_range(0..NODES)));
@@ -77,6 +77,12 @@ fn fleet() -> Stage {
             write(&mut stage, owners[rank], &prefix(rank));
             changed.push(owners[rank]);
         }
+        for _ in 0..filters_per_second {
+            let ([node, peer], [a, b]) =
+                (*links.choose(&mut rng).unwrap(), rng.random::<[u8; 2]>());
+            stage.put(node, &format!("deny(r-{peer}, 100.{a}.{b}.0/24)"));
+            changed.push(node);
+        }
         let ends = *links.choose(&mut rng).unwrap();
         set_cost(&mut stage, ends, rng.random_range(1..=20));
         changed.extend((second % BLOCK_EVERY_S..NODES).step_by(BLOCK_EVERY_S).chain(ends));
@@ -99,7 +105,16 @@ fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
 #[test]
 #[ignore = "a measurement"]
 fn measure_the_notes_of_2400_nodes() {
-    let stage = fleet();
+    measure_notes(&fleet(0));
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_the_notes_beside_200000_filters() {
+    measure_notes(&fleet(200_000 / SECONDS));
+}
+
+fn measure_notes(stage: &Stage) {
     let seal = stage.start(stage.question(Subject::Members)).seal().clone();
     let notary = PageSet::from_iter(stage.fleet_log(&stage.rows()).1);
     let cluster = Arc::new(Cluster::new(stage.cluster.rosters().clone()).unwrap());
@@ -122,12 +137,14 @@ fn measure_the_notes_of_2400_nodes() {
                 pages
             });
         });
-        let mut ask = |keys: &str, since| {
-            let query = NotesQuery { keys: vec![stage.pattern(keys)], since, from, to };
+        let mut ask = |keys: &[&str], since| {
+            let keys = keys.iter().map(|it| stage.pattern(it)).collect();
+            let query = NotesQuery { keys, since, from, to };
             let (notes, took) = timed(|| walk.fleet_notes(&query));
             (notes.map(|it| it.earlier.len() + it.changes.len()), took)
         };
-        let (links, own) = (ask("link(_)", since), ask(&origin, from));
+        let filters = origin.replace("originate(", "deny(_, ");
+        let (links, own) = (ask(&["link(_)"], since), ask(&[&origin, &filters], from));
         println!(
             "{origin}, {age_s} s ago: {bytes} bytes fetched in {:.1?}, notary {serving:.1?}; \
              links {links:.1?}, its own {own:.1?}; {} bytes in the proof",

@@ -157,6 +157,11 @@ impl Entry {
         self.node == other.node && self.topic == other.topic
     }
 
+    /// None unless it is about an input.
+    pub fn input_key(&self) -> Option<&[u8]> {
+        self.topic.strip_prefix(&[INPUT])
+    }
+
     pub fn is_lag(&self) -> bool {
         self.topic[..] == [LAG]
     }

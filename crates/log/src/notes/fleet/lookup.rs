@@ -1,6 +1,7 @@
 //! Reads some topics over a period. The pages that it touches are the proof.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use inquest_roster::short::Short;
 use inquest_roster::{NodeId, Time};
@@ -8,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::contents::{Below, Head, Item};
 use super::entry::{self, Entry, Fact, Filed, Topic};
-use super::tree::{MALFORMED, Part, add_entries, descend, value_in};
+use super::tree::{MALFORMED, Part, descend, each_entry, value_in};
 use crate::pages::fetch;
 use crate::{Packed, Page, PageId, PageRef, Pages, Read, Touched, Unread};
 
@@ -68,7 +69,11 @@ impl Lookup {
     /// None if the log began after `from`.
     pub fn read(&self, pages: &dyn Pages) -> Read<Option<Found>> {
         let Some(trees) = self.trees(pages)? else { return Ok(None) };
-        let entries = self.sorted(trees.all(), pages)?;
+        let (prefixes, mut entries) = (prefixes(&self.topics), Vec::new());
+        let mut visit = bounded(|page| self.add_entries(page, &prefixes, |_| true, &mut entries));
+        trees.all().try_for_each(|top| descend(pages, top, &prefixes, &mut visit))?;
+        drop(visit);
+        entry::sort(&mut entries);
         let standing = filed(entry::standing(&entries, self.from))?;
         Ok(Some(Found { standing, later: filed(entries.iter().filter(|it| it.at > self.from))? }))
     }
@@ -78,9 +83,19 @@ impl Lookup {
         self.find_trees(pages, &mut bounded(|_| Ok(())))
     }
 
-    /// All entries of the topics in these trees, up to `to`. They are by topic, and then by node and time.
-    pub fn entries(&self, trees: &[PageRef], pages: &dyn Pages) -> Read<Vec<Filed>> {
-        filed(self.sorted(trees.iter().copied(), pages)?.iter())
+    /// The entries of the topics up to `to`, with only the inputs whose keys are wanted. They are by topic, and then by
+    /// node and time, if the leaves are in the order of their trees and then of their ids.
+    pub fn entries_in(
+        &self,
+        leaves: &[Arc<Page>],
+        is_wanted: impl Fn(&[u8]) -> bool,
+    ) -> Read<Vec<Filed>> {
+        let (prefixes, mut entries) = (prefixes(&self.topics), Vec::new());
+        leaves
+            .iter()
+            .try_for_each(|page| self.add_entries(page, &prefixes, &is_wanted, &mut entries))?;
+        entry::sort(&mut entries);
+        filed(entries.iter())
     }
 
     /// Touches the pages that [`Self::read`] does, and decodes no entries.
@@ -88,29 +103,26 @@ impl Lookup {
         self.walk(pages, &mut bounded(|_| Ok(())))
     }
 
-    fn sorted(&self, trees: impl Iterator<Item = PageRef>, pages: &dyn Pages) -> Read<Vec<Entry>> {
-        let (prefixes, mut entries) = (self.prefixes(), Vec::new());
-        let is_wanted = |entry: &Entry| {
+    fn add_entries(
+        &self,
+        page: &Page,
+        prefixes: &[Short],
+        is_wanted: impl Fn(&[u8]) -> bool,
+        out: &mut Vec<Entry>,
+    ) -> Read<()> {
+        each_entry(page.content(), |entry| {
             let nearest = prefixes[..prefixes.partition_point(|it| *it <= entry.topic)].last();
-            entry.at <= self.to && nearest.is_some_and(|it| entry.topic.starts_with(it))
-        };
-        let mut visit = bounded(|page| add_entries(page.content(), is_wanted, &mut entries));
-        trees.into_iter().try_for_each(|top| descend(pages, top, &prefixes, &mut visit))?;
-        drop(visit);
-        entry::sort(&mut entries);
-        Ok(entries)
-    }
-
-    /// Sorted, and none starts with another.
-    fn prefixes(&self) -> Vec<Short> {
-        let mut all = Vec::from_iter(self.topics.iter().map(Topic::prefix));
-        all.sort_unstable();
-        all.dedup_by(|longer, shorter| longer.starts_with(shorter));
-        all
+            if entry.at <= self.to
+                && nearest.is_some_and(|it| entry.topic.starts_with(it))
+                && entry.input_key().is_none_or(&is_wanted)
+            {
+                out.push(entry.clone());
+            }
+        })
     }
 
     fn walk(&self, pages: &dyn Pages, visit: &mut dyn FnMut(&Page) -> Read<()>) -> Read<()> {
-        let (trees, prefixes) = (self.find_trees(pages, visit)?, self.prefixes());
+        let (trees, prefixes) = (self.find_trees(pages, visit)?, prefixes(&self.topics));
         trees.iter().flat_map(Trees::all).try_for_each(|top| descend(pages, top, &prefixes, visit))
     }
 
@@ -147,6 +159,26 @@ impl Lookup {
         trees.changes.extend(head.runs.iter().filter(|_| start < to));
         Ok(Some(trees))
     }
+}
+
+impl Topic {
+    /// Touches the pages of one tree that may have some of these.
+    pub fn touch(all: &[Self], top: PageRef, pages: &dyn Pages) -> Read<()> {
+        descend(pages, top, &prefixes(all), &mut bounded(|_| Ok(())))
+    }
+}
+
+/// Visits the key of each entry that is about an input, if the page is a leaf.
+pub fn input_keys(page: &Page, mut visit: impl FnMut(&[u8])) -> Read<()> {
+    each_entry(page.content(), |entry| entry.input_key().into_iter().for_each(&mut visit))
+}
+
+/// Sorted, and none starts with another.
+fn prefixes(topics: &[Topic]) -> Vec<Short> {
+    let mut all = Vec::from_iter(topics.iter().map(Topic::prefix));
+    all.sort_unstable();
+    all.dedup_by(|longer, shorter| longer.starts_with(shorter));
+    all
 }
 
 impl Trees {

@@ -116,7 +116,9 @@ impl Tree {
     }
 
     pub fn add_entries(&self, out: &mut Vec<Entry>) -> Read<()> {
-        self.pages.iter().try_for_each(|page| add_entries(&page.bytes[1..], |_| true, out))
+        self.pages
+            .iter()
+            .try_for_each(|page| each_entry(&page.bytes[1..], |it| out.push(it.clone())))
     }
 
     pub fn value<T: DeserializeOwned>(&self, part: Part) -> Read<T> {
@@ -161,19 +163,12 @@ pub(super) fn descend(
     Ok(())
 }
 
-/// Adds nothing unless the content is a leaf's.
-pub(super) fn add_entries(
-    content: &[u8],
-    is_wanted: impl Fn(&Entry) -> bool,
-    out: &mut Vec<Entry>,
-) -> Read<()> {
+/// Visits nothing unless the content is a leaf's.
+pub(super) fn each_entry(content: &[u8], mut visit: impl FnMut(&Entry)) -> Read<()> {
     let mut input = Input(body_in(content, Part::Leaf).unwrap_or_default());
     let mut coder = Coder::new();
     while !input.is_empty() {
-        let entry = coder.read(&mut input).ok_or(MALFORMED)?;
-        if is_wanted(entry) {
-            out.push(entry.clone());
-        }
+        visit(coder.read(&mut input).ok_or(MALFORMED)?);
     }
     Ok(())
 }
