@@ -1,69 +1,55 @@
-//! What keeps the seals after a stall from taking as long as the stall did.
+//! What keeps a seal from growing with the stall before it.
 //!
-//! Each report grows with the blocks that it brings, so after a stall a seal is many times its usual
-//! size. Under the usual timeouts, every leader would be replaced while it was still sending, and every
-//! notary would ask for several more copies. The stall would then make the next seal larger still.
-//!
-//! So a seal gets time for the blocks whose headers it can check. After a longer stall the notes of those
-//! blocks count for nothing anyway: heads then go without them, and the nodes take turns to bring them.
+//! A head's proof grows only with the logarithm of its new blocks, but its notes grow with each. So once
+//! the horizon is past its bound, heads with many notes go without them, and the nodes take turns to bring those later.
 
-use inquest_check::seal::{Header, Row, Table};
-use inquest_roster::{Roster, Time};
+use inquest_check::seal::{Header, Row};
+use inquest_log::Head;
+use inquest_log::notes::NotesProof;
+use inquest_roster::Roster;
 
-use crate::intervals::Intervals;
-
-/// A seal checks the headers of about this much of a log.
-const MAX_AGE_MS: u64 = 32_000;
-/// From this many nodes on, a seal may take half a second for each second that it catches up on. It never
-/// gets more, so a leader that uses up its time leaves a smaller backlog than it found.
-const LARGE_FLEET: u64 = 600;
+/// The notes of this many blocks always go with their head. Those of more do if all nodes' would fit in these bytes.
+const FEW_BLOCKS: usize = 8;
+const FLEET_BYTES: usize = 2 << 20;
+/// What it takes to show a block's header.
+const HEADER_BYTES: usize = 76;
 
 /// The notes that a stall has held back add this much to a seal for each node, which is about a third,
 /// and at least what a fleet of 200 would.
 const NOTES_BYTES_PER_NODE: usize = 384;
 const FEWEST_NODES: usize = 200;
 
-/// How much longer than usual the seal after `table` may take, if it is made at `time`.
-///
-/// It goes by the mean age of the heads, to which liars and dead nodes add less than a usual round.
-pub(crate) fn allowance_ms(table: &Table, roster: &Roster, time: Time) -> u64 {
-    let is_expected = |row: &&Row| {
-        roster.is_active(row.head.signer) && row.cut_off.last().is_none_or(|it| it.until.is_some())
-    };
-    let age_ms = |row: &Row| time.ms_since(row.head.body.closed).min(MAX_AGE_MS);
-    let nodes = (roster.nodes.len() as u64).max(1);
-    let mean_ms = table.rows().filter(is_expected).map(age_ms).sum::<u64>() / nodes;
-    let intervals = Intervals::of(roster);
-    let usual_ms = intervals.lag_ms() + intervals.stale_ms();
-    mean_ms.saturating_sub(usual_ms) * nodes.min(LARGE_FLEET) / LARGE_FLEET / 2
-}
-
 /// When a node brings the notes that a stall has held back. It goes by seals and not by time, so that
 /// slow seals do not grow.
 pub(crate) struct Turn {
     lot: u16,
-    /// Since when seals have come without an outage, and the height of the first of them.
-    resumed: (Time, u64),
+    /// The height of the last seal whose horizon this node has found to be past its bound.
+    stalled_at: Option<u64>,
 }
 
 impl Turn {
     pub fn new(lot: u64) -> Self {
-        Self { lot: lot as u16, resumed: (Time(0), 0) }
+        Self { lot: lot as u16, stalled_at: None }
     }
 
-    pub fn note_seal(&mut self, header: &Header, roster: &Roster) {
-        let since = header.summary.as_ref().map_or(Time(0), |it| it.sealing_since);
-        if since != self.resumed.0 {
-            let seals = header.time.ms_since(since) / Intervals::of(roster).seal_ms;
-            self.resumed = (since, header.height.saturating_sub(seals));
+    /// Whether the notes of `head` must wait. It takes all nodes' notes to be of their size.
+    pub fn holds_back(
+        &mut self,
+        (head, notes): (&Head, &NotesProof),
+        (seal, row): (&Header, &Row),
+        roster: &Roster,
+    ) -> bool {
+        if head.closed.ms_since(seal.horizon) > Row::LATE_MS {
+            self.stalled_at = Some(seal.height);
         }
-    }
-
-    /// `height` is that of the last seal, or None during a stall. It takes all nodes' notes to be of this size.
-    pub fn has_come(&self, notes_bytes: usize, height: Option<u64>, roster: &Roster) -> bool {
         let nodes = roster.nodes.len();
-        let all = (notes_bytes * nodes / (NOTES_BYTES_PER_NODE * nodes.max(FEWEST_NODES))) as u64;
-        let own = all * u64::from(self.lot) / u64::from(u16::MAX);
-        all == 0 || height.is_some_and(|height| height.saturating_sub(self.resumed.1) > own)
+        let is_large = notes.headers() > FEW_BLOCKS
+            && (notes.bytes() + notes.headers() * HEADER_BYTES) * nodes > FLEET_BYTES;
+        // Such notes speak only from the head's end on, whenever they come.
+        let is_late = !NotesProof::can_bind((&row.head.body, row.notes.as_ref()), head);
+        let turns = notes.bytes() * nodes / (NOTES_BYTES_PER_NODE * nodes.max(FEWEST_NODES));
+        let own = turns as u64 * u64::from(self.lot) / u64::from(u16::MAX);
+        (is_large || is_late && turns > 0)
+            && self.stalled_at.is_some_and(|stalled_at| seal.height.abs_diff(stalled_at) <= own)
     }
 }

@@ -56,6 +56,16 @@ impl Intervals {
         grown(1_000 + self.nodes * 3 / 10, round)
     }
 
+    /// How much longer a seal may take after a stall. With this, one still follows another within the horizon's bound.
+    pub fn backlog_ms(self) -> u64 {
+        (15 * self.nodes).min(5_000)
+    }
+
+    /// How long a seal's changes, or its whole table, may be on their way.
+    pub fn transfer_ms(self) -> u64 {
+        self.nodes
+    }
+
     /// How far behind now the last seal's time may fall, before its leader is given up on.
     pub fn stale_ms(self) -> u64 {
         self.seal_ms + self.decide_ms(0) + self.propose_ms(0) / 2

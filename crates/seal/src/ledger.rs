@@ -360,14 +360,16 @@ impl Tip {
 
     /// The least time that an active node has closed, unless it is overdue.
     pub fn horizon(&self, table: &Table, time: Time, roster: &Roster) -> Time {
-        let last = self.header();
-        // The first seal after an outage passes nobody by: most heads are still on their way.
-        let resumes =
-            last.height > 0 && (time.ms_since(last.time) > Row::LATE_MS || !self.is_sealed());
-        match resumes {
-            true => self.horizon_past(last.horizon, table, time, roster),
+        match self.resumes_at(time) {
+            true => self.horizon_past(self.header().horizon, table, time, roster),
             false => self.horizon_past_overdue(table, time, roster),
         }
+    }
+
+    /// Whether a seal at `time` is the first after an outage. That passes nobody by: most heads are still on their way.
+    pub fn resumes_at(&self, time: Time) -> bool {
+        let last = self.header();
+        last.height > 0 && (time.ms_since(last.time) > Row::LATE_MS || !self.is_sealed())
     }
 
     pub fn horizon_past_overdue(&self, table: &Table, time: Time, roster: &Roster) -> Time {

@@ -77,7 +77,9 @@ impl Offers {
         admissions: Vec<Signed<Admission>>,
     ) -> Changes {
         let heads = self.heads.values().map(|report| (report.head.clone(), tip.abridge(report)));
-        let notes = self.heads.values().filter_map(|report| tip.abridge_notes(report)).collect();
+        // Only a head with a holding may have come with notes that do not hold.
+        let noted = self.heads.values().filter(|it| it.holding.is_none() || tip.takes_notes_of(it));
+        let notes = noted.filter_map(|report| tip.abridge_notes(report)).collect();
         let mut holdings = self.holdings.clone();
         // A head without notes needs its own.
         holdings

@@ -131,7 +131,7 @@ impl Reporter {
         mut holders: Vec<NodeId>,
         out: &mut Vec<ReporterOutput>,
     ) {
-        let notes = notes.filter(|notes| !self.holds_back(notes, &head.body, now));
+        let notes = notes.filter(|notes| !self.holds_back(notes, &head.body));
         holders.truncate(MAX_HOLDERS);
         holders.sort_unstable();
         let named = self.row().is_some_and(|row| row.holders.starts_with(&holders));
@@ -155,12 +155,11 @@ impl Reporter {
     }
 
     /// Whether these notes wait for their [`Turn`].
-    fn holds_back(&self, notes: &NotesProof, head: &Head, now: Time) -> bool {
-        let height = (now.ms_since(self.shown_at) <= Row::LATE_MS).then(|| self.height());
-        let is_late = |row: &Row| !NotesProof::can_bind((&row.head.body, row.notes.as_ref()), head);
+    fn holds_back(&mut self, notes: &NotesProof, head: &Head) -> bool {
+        let sealed = self.latest.as_ref().and_then(|it| Some((&it.header, it.row.as_ref()?)));
         self.rosters.format() >= Format::Fifth
-            && self.row().is_some_and(is_late)
-            && !self.turn.has_come(notes.bytes(), height, self.rosters.latest())
+            && sealed
+                .is_some_and(|it| self.turn.holds_back((head, notes), it, self.rosters.latest()))
     }
 
     /// Someone waits for the seal of the last head that was reported.
@@ -450,7 +449,6 @@ impl Reporter {
         let pace_ms = time.ms_since(self.time()) / height.abs_diff(self.height()).max(1);
         (self.latest, self.rows_due_from, self.repeats) = (Some(excerpt.clone()), Some(from), 0);
         self.shown_at = now;
-        self.turn.note_seal(&excerpt.header, self.rosters.latest());
         out.push(ReporterOutput::Sealed {
             header: Box::new(excerpt.header.clone()),
             row: excerpt.row.clone(),

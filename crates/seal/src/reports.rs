@@ -1,8 +1,9 @@
 //! Reports on their way into a seal, and the watch on a leader that leaves them out.
 //!
 //! A node reports to two notaries, which pass its head to the leader. If two seals go by without
-//! it, they show it to every notary. A few pass it on at once, and the rest after the next seal. Each then refuses a proposal that lacks
-//! it, which ends that leader's term. So do complaints from a third of the notaries.
+//! it, they show it to every notary. A few pass it on at once, and the rest after two more seals, since the
+//! first may have been proposed already. Each then refuses a proposal that lacks it,
+//! which ends that leader's term. So do complaints from a third of the notaries.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,8 +22,8 @@ pub(crate) struct Reports {
     direct: BTreeMap<NodeId, Direct>,
     /// Reports that build on a seal which their node has seen, and this notary not yet.
     premature: BTreeMap<NodeId, Arc<Report>>,
-    /// By the notary that complained, with the time when this one told the leader, once it has.
-    watched: BTreeMap<NodeId, (Arc<Report>, Option<Time>)>,
+    /// By the notary that complained.
+    watched: BTreeMap<NodeId, Watched>,
     /// When each notary last complained about the present leader.
     complained: BTreeMap<NodeId, Time>,
     /// Whether the seals lack many notes, and the present leader has left out some that it was sent.
@@ -35,6 +36,13 @@ struct Direct {
     /// The oldest report that is not sealed yet, and when it came.
     awaited: Arc<Report>,
     since: Time,
+    missed_seals: u32,
+}
+
+struct Watched {
+    report: Arc<Report>,
+    /// When this notary first told the present leader.
+    told_at: Option<Time>,
     missed_seals: u32,
 }
 
@@ -89,16 +97,17 @@ impl Reports {
         }
         self.complained.clear();
         self.are_notes_left_out = false;
-        self.watched.values_mut().for_each(|(_, since)| *since = None);
+        self.watched.values_mut().for_each(|it| it.told_at = None);
         let direct: Vec<_> = self.direct.values_mut().map(Direct::forward).collect();
         [self.watched_for_leader(now), direct].concat()
     }
 
-    /// All that notaries have complained about, each report once.
+    /// What notaries have complained about and two seals have missed since, each report once.
     pub fn watched_for_leader(&mut self, now: Time) -> Vec<Arc<Report>> {
-        let mut all = Vec::from_iter(self.watched.values_mut().map(|(report, told_at)| {
-            told_at.get_or_insert(now);
-            report.clone()
+        let missed = self.watched.values_mut().filter(|it| it.missed_seals >= 2);
+        let mut all = Vec::from_iter(missed.map(|it| {
+            it.told_at.get_or_insert(now);
+            it.report.clone()
         }));
         all.sort_by_key(|it| (it.head.signer, it.head.body.blocks));
         all.dedup();
@@ -117,7 +126,8 @@ impl Reports {
         self.complained.insert(notary, now);
         let new = !self.watched.contains_key(&notary) && check(report, tip, rosters)?;
         if new {
-            self.watched.insert(notary, (report.clone(), told_at));
+            self.watched
+                .insert(notary, Watched { report: report.clone(), told_at, missed_seals: 0 });
         }
         Ok(new)
     }
@@ -129,9 +139,8 @@ impl Reports {
 
     /// Whether `table` lacks a report that the leader was sent before `told_by`.
     pub fn left_out_of(&self, table: &Table, tip: &Tip, told_by: Time) -> bool {
-        let mut due =
-            self.watched.values().filter(|(_, since)| since.is_some_and(|it| it <= told_by));
-        due.any(|(report, _)| {
+        let mut due = self.watched.values().filter(|it| it.told_at.is_some_and(|at| at <= told_by));
+        due.any(|Watched { report, .. }| {
             let unsealed = sealed_blocks(table, report.head.signer) < report.head.body.blocks;
             unsealed && tip.takes_head_of(report) || lacks_holding(table, report)
         })
@@ -149,7 +158,8 @@ impl Reports {
         self.are_notes_left_out = tip.lacks_notes()
             && (self.are_notes_left_out
                 || self.direct.values().any(|it| it.is_sealed_without_notes(tip)));
-        self.watched.retain(|_, (report, _)| tip.lacks(report));
+        self.watched.retain(|_, it| tip.lacks(&it.report));
+        self.watched.values_mut().for_each(|it| it.missed_seals += 1);
         self.direct.retain(|_, direct| tip.lacks(&direct.newest));
         for direct in self.direct.values_mut() {
             if tip.lacks(&direct.awaited) {
@@ -175,11 +185,13 @@ impl Direct {
         Self { newest, forwarded: false, awaited, since, missed_seals: 0 }
     }
 
+    /// Not if the node has held its notes back since.
     fn is_sealed_without_notes(&self, tip: &Tip) -> bool {
         let head = &self.awaited.head;
         tip.table().row(head.signer).is_some_and(|row| {
             row.head.body.blocks >= head.body.blocks && !has_notes_until(row, head.body.closed)
-        }) && tip.takes_notes_of(&self.awaited)
+        }) && self.newest.notes.is_some()
+            && tip.takes_notes_of(&self.awaited)
     }
 
     fn forward(&mut self) -> Arc<Report> {

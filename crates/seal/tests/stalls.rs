@@ -2,42 +2,62 @@
 
 mod fleet;
 
-use fleet::{Fleet, Pace};
+use fleet::{Fleet, Lie, Pace};
 use inquest_check::seal::{Row, Seal};
+use inquest_roster::NodeId;
 use rayon::prelude::*;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// What follows once two fifths of the notaries are back from a pause.
 #[derive(Debug)]
 struct Comeback {
     /// Until the horizon is within 10 s for good.
     took_ms: u64,
-    /// The most nodes that a seal has passed by.
+    /// The most nodes that a seal has passed by, since the fleet's start.
     overdue: usize,
     /// Of the nodes that were not paused, those whose notes are still missing at the end.
     without_notes: usize,
-    sent_mb: u64,
+    /// How many seals have taken more than one round since.
+    new_leaders: usize,
+    largest_changes_kb: usize,
 }
 
-/// It ends once the horizon has been within 10 s for `calm_ms`.
-fn come_back(nodes: u16, bytes_per_us: u64, pause_ms: u64, calm_ms: u64) -> Comeback {
-    let mut fleet = Fleet::with_history(nodes, 1, 0b111_1111_1110_0000);
-    for machine in &mut fleet.machines {
-        let pace = Pace { message_us: 50, bytes_per_us };
-        (machine.pace, machine.has_notes, machine.blocks_per_input) = (Some(pace), true, Some(2));
-    }
+fn started(nodes: u16, bytes_per_us: u64) -> Fleet {
+    let mut fleet = Fleet::paced(nodes, 1, Pace { message_us: 50, bytes_per_us }, 2);
+    let last = *fleet.notaries().last().unwrap();
+    fleet.machine(last).is_traced = true;
     fleet.start_all();
     fleet.run_until(20_000, Fleet::is_healthy);
     fleet.run(2_000);
+    fleet
+}
+
+/// The pause begins between two seals, so the leader is replaced. Returns who was paused.
+fn stall(fleet: &mut Fleet, pause_ms: u64) -> Vec<NodeId> {
+    let height = fleet.promises.height();
+    fleet.run_until(5_000, |it| it.promises.height() > height);
     let (back, mut paused) = (fleet.now().plus_ms(pause_ms), fleet.notaries());
     paused.truncate(paused.len() * 2 / 5);
     paused.iter().for_each(|&node| fleet.machine(node).pause_until(back));
     fleet.run(pause_ms);
+    paused
+}
 
-    let sent = |fleet: &Fleet| fleet.machines.iter().map(|it| it.usage.sent_bytes).sum::<u64>();
-    let (height, sent_before, mut stale_at) = (fleet.promises.height(), sent(&fleet), back);
+/// Runs until the horizon has been within 10 s for `calm_ms`. Returns when that began.
+fn calm_down(fleet: &mut Fleet, calm_ms: u64) -> u64 {
+    let (back, mut stale_at) = (fleet.now(), fleet.now());
     while fleet.now().ms_since(stale_at) < calm_ms && fleet.now().ms_since(back) < 90_000 {
         stale_at = if fleet.run(250) > 10_000 { fleet.now() } else { stale_at };
     }
+    stale_at.ms_since(back)
+}
+
+fn come_back(nodes: u16, bytes_per_us: u64, pause_ms: u64, calm_ms: u64) -> Comeback {
+    let mut fleet = started(nodes, bytes_per_us);
+    let paused = stall(&mut fleet, pause_ms);
+    let (height, took_ms) = (fleet.promises.height() + 1, calm_down(&mut fleet, calm_ms));
     let passed_by = |seal: &Seal| {
         seal.table.rows().filter(|it| it.head.body.closed < seal.header.horizon).count()
     };
@@ -45,10 +65,16 @@ fn come_back(nodes: u16, bytes_per_us: u64, pause_ms: u64, calm_ms: u64) -> Come
         !paused.contains(&row.head.signer) && row.notes.unwrap().until < row.head.body.closed
     };
     Comeback {
-        took_ms: stale_at.ms_since(back),
-        overdue: fleet.promises.seals.range(height..).map(|it| passed_by(&it.1.0)).max().unwrap(),
+        took_ms,
+        overdue: fleet.promises.seals.values().map(|it| passed_by(&it.0)).max().unwrap(),
         without_notes: fleet.promises.latest().table.rows().filter(lacks_notes).count(),
-        sent_mb: (sent(&fleet) - sent_before) >> 20,
+        new_leaders: fleet
+            .promises
+            .seals
+            .range(height..)
+            .filter(|it| it.1.0.certificate.round > 0)
+            .count(),
+        largest_changes_kb: fleet.promises.largest_changes >> 10,
     }
 }
 
@@ -62,20 +88,43 @@ fn the_large_seal_after_a_short_stall_passes_nobody_by() {
 fn the_first_seal_after_a_long_stall_is_small_and_the_notes_follow() {
     let it = come_back(200, 9, 90_000, 35_000);
     assert!(it.took_ms < 5_000 && it.overdue == 0 && it.without_notes == 0, "{it:?}");
+    assert!(it.new_leaders <= 1, "the leader was blamed for the notes that nodes held back");
 }
 
-/// `SEAL_NODES=2400` takes most of an hour.
+/// It is just short enough for a seal to check every header.
+#[test]
+fn no_seal_of_a_large_fleet_grows_with_the_stall() {
+    let it = come_back(600, 16, 28_000, 1_000);
+    assert!(it.largest_changes_kb < 1_024 && it.took_ms < 5_000 && it.overdue == 0, "{it:?}");
+}
+
+/// The first leader after the stall proposes late, and keeps saying that it is up.
+#[test]
+fn a_liar_cannot_live_off_the_time_for_a_stall() {
+    let stalled = || {
+        let mut fleet = started(200, 100);
+        stall(&mut fleet, 15_000);
+        fleet
+    };
+    let mut rehearsal = stalled();
+    calm_down(&mut rehearsal, 1_000);
+    let liar = rehearsal.leader();
+    for late_ms in [1_000, 2_500, 3_200] {
+        let mut fleet = stalled();
+        fleet.machine(liar).lie = Some(Lie::Slow(late_ms));
+        let took_ms = calm_down(&mut fleet, 12_000);
+        assert!(took_ms < 8_000, "{late_ms} ms late: {took_ms}");
+    }
+}
+
+/// `SEAL_CASES` has the nodes, the MB/s and the pause in seconds of each run, as in `600,16,24 2400,40,180`.
 #[test]
 #[ignore = "a measurement"]
 fn measure_the_return_of_a_quorum() {
-    let nodes = std::env::var("SEAL_NODES").map_or(600, |it| it.parse().unwrap());
-    [24_000, 45_000, 180_000].into_par_iter().for_each(|pause_ms| {
-        let bytes_per_us = 8 + u64::from(nodes) / 75;
-        let Comeback { took_ms, overdue, without_notes, sent_mb } =
-            come_back(nodes, bytes_per_us, pause_ms, 20_000);
-        println!(
-            "{nodes} nodes, {bytes_per_us} MB/s, a pause of {pause_ms} ms: back after {took_ms} ms, \
-             {overdue} passed by, {without_notes} without notes, {sent_mb} MB sent"
-        );
+    let cases = std::env::var("SEAL_CASES").unwrap_or("600,16,8 600,16,24 600,16,180".into());
+    Vec::from_iter(cases.split(' ')).into_par_iter().for_each(|case| {
+        let numbers: Vec<u64> = case.split(',').map(|it| it.parse().unwrap()).collect();
+        let it = come_back(numbers[0] as u16, numbers[1], numbers[2] * 1_000, 15_000);
+        println!("{case}: {it:?}");
     });
 }

@@ -18,13 +18,10 @@ use crate::{Item, Proposal, Quorum};
 
 pub(super) struct Height {
     pub number: u64,
-    pub began: Time,
     pub roster_version: u32,
     pub committee: Committee,
     pub intervals: Intervals,
     pub round: Round,
-    /// That of the round which made the last seal.
-    pub last_backlog_ms: u64,
     /// Never less than the round's number.
     pub wished: u32,
     /// The quorum of prevotes from the latest round that is known to have one.
@@ -48,8 +45,8 @@ pub(super) struct Round {
     pub leader: NodeId,
     pub relays: Vec<NodeId>,
     pub began: Time,
-    /// See [`backlog`](crate::backlog). It is set when the round begins, and again by its proposal.
-    pub backlog_ms: u64,
+    /// When the leader last said anything.
+    pub heard_at: Option<Time>,
     /// When to wish for the next round.
     pub give_up_at: Time,
     /// The latest that a proposal can put that off.
@@ -58,6 +55,9 @@ pub(super) struct Round {
     pub repeats: u32,
     /// At the leader, until it has proposed.
     pub propose_at: Option<Time>,
+    /// At the leader: until when it may wait for reports, and when it next shows that it is up.
+    pub gather_until: Time,
+    pub show_life_at: Option<Time>,
     /// The proposal, when it came, and the cluster's time then.
     pub proposal: Option<(Arc<Proposal>, Time, Time)>,
     /// Changes that have come and are not saved yet.
@@ -87,12 +87,10 @@ impl Height {
             (Committee::after(tip.seal(), roster, duties), Intervals::of(roster));
         Self {
             number: tip.header().height + 1,
-            began: now,
             roster_version,
             round: Round::new(&committee, intervals, 0, now),
             committee,
             intervals,
-            last_backlog_ms: 0,
             wished: 0,
             lock: None,
             decision: None,
@@ -158,7 +156,8 @@ impl Height {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.round.propose_at.into_iter().chain(self.round.judge_at).min()
+        let Round { propose_at, judge_at, show_life_at, .. } = self.round;
+        [propose_at, judge_at, show_life_at].into_iter().flatten().min()
     }
 
     pub fn fetch_deadline(&self) -> Option<Time> {
@@ -177,11 +176,13 @@ impl Round {
             leader,
             relays: committee.relays(leader),
             began: now,
-            backlog_ms: 0,
+            heard_at: None,
             give_up_at: now.plus_ms(due_ms + intervals.propose_ms(number)),
             ends_at: now.plus_ms(length_ms),
             repeats: 0,
             propose_at: None,
+            gather_until: now,
+            show_life_at: None,
             proposal: None,
             changes: None,
             judge_at: None,

@@ -47,6 +47,9 @@ impl Notary {
             return;
         }
         let due = self.tip.header().time.plus_ms(intervals.seal_ms);
+        // Reports are held up when the seal is. A leader that is on time waits for no dead node.
+        let late_ms = self.cluster_time().ms_since(due).min(intervals.backlog_ms() / 12);
+        let gather_until = self.now.steady.plus_ms(late_ms + self.patience.allowance_ms * 2 / 3);
         let waits = round.number == 0 && !is_hurried;
         let wait_ms = if waits { due.ms_since(self.cluster_time()) } else { 0 };
         // Nodes close their blocks at a steady beat, so the regular seals keep theirs.
@@ -54,6 +57,7 @@ impl Notary {
         let wait_ms = wait_ms.min(regular_ms.unwrap_or(u64::MAX));
         let wait_ms = wait_ms.clamp(intervals.gather_ms(), intervals.seal_ms);
         self.height.round.propose_at = Some(self.now.steady.plus_ms(wait_ms));
+        self.height.round.gather_until = gather_until;
     }
 
     pub(super) fn propose(&mut self) {
@@ -65,7 +69,8 @@ impl Notary {
             return self.give_up();
         }
         if self.awaits_reports() {
-            self.height.round.propose_at = Some(now.plus_ms(self.height.intervals.gather_ms()));
+            let again = now.plus_ms(self.height.intervals.gather_ms() / 2 + 1);
+            self.height.round.propose_at = Some(again.min(self.height.round.gather_until));
             return;
         }
         let (header, prevotes) = match &self.height.lock {
@@ -91,14 +96,15 @@ impl Notary {
     /// Whether a seal would pass by a node whose report has probably just been held up by a backlog.
     fn awaits_reports(&self) -> bool {
         let Height { round, intervals, lock, .. } = &self.height;
-        let (horizon, due) =
-            (self.tip.header().horizon, self.cluster_time().minus_ms(intervals.grace_ms()));
+        let time = self.cluster_time();
+        let (horizon, due) = (self.tip.header().horizon, time.minus_ms(intervals.grace_ms()));
         let is_missed = |row: &Row| {
             let (node, sealed) = (row.head.signer, row.head.body.closed);
             (horizon..due).contains(&sealed) && self.offers.closed(node) < Some(due)
         };
         lock.is_none()
-            && self.now.steady.ms_since(round.began) < self.gathering_ms()
+            && self.now.steady < round.gather_until
+            && !self.tip.resumes_at(time)
             && self.tip.table().rows().any(is_missed)
     }
 

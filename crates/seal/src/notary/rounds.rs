@@ -7,16 +7,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inquest_check::seal::{Header, Phase};
-use inquest_roster::{NodeId, Time};
+use inquest_check::seal::Phase;
+use inquest_roster::NodeId;
 
 use super::Notary;
 use super::height::{Height, Round};
 use crate::ledger::{Changes, Tip};
 use crate::saved::Entry;
-use crate::{Item, Message, backlog};
-
-const MAX_GATHERING_MS: u64 = 2_000;
+use crate::{Item, Message};
 
 impl Notary {
     pub(super) fn on_wish(&mut self, from: NodeId, height: u64, round: u32) {
@@ -66,29 +64,6 @@ impl Notary {
         self.wish(self.height.round.number.saturating_add(1));
     }
 
-    /// Proposing takes no write, so only a leader that has done so gets more time for slow disks.
-    pub(super) fn give_up_at(&self) -> Time {
-        let Height { wished, round, .. } = &self.height;
-        let is_voting = round.proposal.is_some() && *wished == round.number;
-        let disks_ms = if is_voting { self.slow_disks.allowance_ms } else { 0 };
-        // A dead leader must not cost all the time that a large seal takes to spread.
-        let backlog_ms = if is_voting { round.backlog_ms } else { self.gathering_ms() * 3 / 2 };
-        round.give_up_at.plus_ms(disks_ms + self.busy_ms() + backlog_ms)
-    }
-
-    /// How much longer than usual a leader may wait for reports. They are large before a large seal,
-    /// and queue behind its changes after it.
-    pub(super) fn gathering_ms(&self) -> u64 {
-        (self.height.round.backlog_ms.max(self.height.last_backlog_ms) / 2).min(MAX_GATHERING_MS)
-    }
-
-    /// Works out the allowance for a seal of that time.
-    pub(super) fn weigh_backlog(&mut self, time: Time) {
-        let roster = self.rosters.version(self.height.roster_version);
-        self.height.round.backlog_ms =
-            roster.map_or(0, |it| backlog::allowance_ms(self.tip.table(), it, time));
-    }
-
     pub(super) fn keep_time(&mut self) {
         if self.now.steady < self.give_up_at() {
             return;
@@ -106,12 +81,7 @@ impl Notary {
 
     pub(super) fn enter(&mut self, number: u32) {
         self.tell_if_round_was_slow();
-        // A proposal that was refused at once says nothing about the machines.
-        let Height { round, intervals, .. } = &self.height;
-        let has_lasted = self.now.steady.ms_since(round.began) >= intervals.decide_ms(0);
-        if round.proposal.is_some() && has_lasted {
-            self.patience.leader_ran_out_of_time();
-        }
+        self.note_failed_round();
         let Height { committee, intervals, .. } = &self.height;
         self.height.round = Round::new(committee, *intervals, number, self.now.steady);
         self.height.fetches.clear();
@@ -153,7 +123,6 @@ impl Notary {
         self.out.fleet_logs.extend(tip.fleet_log.clone());
         let next = Height::after(&tip, &self.rosters, self.now.steady);
         let last = std::mem::replace(&mut self.height, next);
-        self.height.last_backlog_ms = last.round.backlog_ms;
         let followed = changes.is_some();
         let before = std::mem::replace(&mut self.tip, tip);
         (self.tip_changes, self.current) = (changes, true);
@@ -183,37 +152,8 @@ impl Notary {
         self.adopt_shown_lock();
     }
 
-    /// Goes by the seals' own times, so that delays and backdating cannot add up.
-    fn time_leader(&mut self, before: &Header) {
-        let (now, intervals, header) =
-            (self.cluster_time(), self.height.intervals, self.tip.header());
-        let allowance_ms = self.slow_disks.allowance_ms + self.congestion.allowance_ms;
-        let age_ms = now
-            .minus_ms(self.slow_disks.allowance_ms + self.busy_ms() + self.height.last_backlog_ms)
-            .ms_since(header.time);
-        let round = &mut self.height.round;
-        round.ends_at = round.ends_at.minus_ms(age_ms);
-        round.give_up_at = round.give_up_at.min(round.ends_at);
-        if header.round == 0 {
-            // Patience does not count here, so a slow leader cannot live off that for good.
-            let due_ms = intervals.seal_ms + intervals.propose_ms(0) + 2 * allowance_ms;
-            let is_late = now.ms_since(before.time) > due_ms;
-            self.punctuality.sealed(is_late);
-            if !is_late {
-                self.patience.sealed_in_time();
-            }
-            self.notes_punctuality.sealed(self.reports.are_notes_left_out);
-        } else {
-            self.punctuality.leader_changed();
-            self.notes_punctuality.leader_changed();
-        }
-        if self.punctuality.has_run_out() || self.notes_punctuality.has_run_out() {
-            self.give_up();
-        }
-    }
-
     fn begin_round(&mut self) {
-        self.weigh_backlog(self.cluster_time());
+        self.time_round();
         self.plan_proposal();
         self.skip_if_unsafe();
         let leader = self.height.round.leader;

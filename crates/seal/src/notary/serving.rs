@@ -5,10 +5,11 @@ use std::sync::Arc;
 use inquest_roster::{NodeId, Signed};
 
 use super::Notary;
+use crate::helpings::Large;
 use crate::{Admission, Message, Milestone, Report, WitnessedRow};
 
 const MAX_REPORTS_PER_MESSAGE: usize = 64;
-/// How many notaries, on average, pass a complaint on at once. The rest do so if the next seal lacks it too.
+/// How many notaries, on average, pass a complaint on at once. The rest do so if two more seals lack it.
 const MESSENGERS: u64 = 12;
 const MAX_OVERDUE_WAIT_MS: u64 = 8_000;
 
@@ -85,7 +86,14 @@ impl Notary {
 
     pub(super) fn on_ask_seal(&mut self, from: NodeId, after: u64) {
         if let Some(seal) = self.latest().filter(|seal| seal.header.height > after) {
-            self.send(from, Message::Seal(seal.clone()));
+            self.reply(from, Message::Seal(seal.clone()), Large::Seal);
+        }
+    }
+
+    pub(super) fn reply(&mut self, to: NodeId, message: Message, large: Large) {
+        let (intervals, now) = (self.height.intervals, self.now.steady);
+        if self.helpings.grant(to, large, intervals, now) {
+            self.send(to, message);
         }
     }
 
@@ -119,8 +127,7 @@ impl Notary {
         for (from, (node, after)) in std::mem::take(&mut self.row_asks) {
             self.serve_row(from, node, after);
         }
-        let (intervals, busy_ms) =
-            (self.height.intervals, self.busy_ms() + self.height.last_backlog_ms);
+        let (intervals, busy_ms) = (self.height.intervals, self.busy_ms());
         let overlooked = self.reports.sealed(&self.tip, intervals, busy_ms, self.now.steady);
         for (node, report) in self.reports.take_premature() {
             self.on_report(node, report);
@@ -142,7 +149,7 @@ impl Notary {
     fn forward_soon(&mut self) {
         let intervals = self.height.intervals;
         let wait_ms = (intervals.batch_ms() + self.busy_ms() / 2).min(intervals.seal_ms);
-        let due = self.height.began.plus_ms(intervals.stale_ms());
+        let due = self.height.round.began.plus_ms(intervals.stale_ms() + self.busy_ms());
         let overdue_ms = self.forwarded_at.ms_since(due).min(MAX_OVERDUE_WAIT_MS);
         self.forward_at = Some(self.forwarded_at.plus_ms(wait_ms + overdue_ms));
     }

@@ -11,6 +11,7 @@ use inquest_check::seal::Phase;
 use inquest_roster::NodeId;
 
 use super::Notary;
+use crate::helpings::Large;
 use crate::ledger::hash_changes;
 use crate::{Item, Message, Quorum};
 
@@ -76,7 +77,7 @@ impl Notary {
     pub(super) fn on_want(&mut self, from: NodeId, height: u64, item: Item) {
         if height == self.height.number {
             match self.held(item) {
-                Some(message) => self.send(from, message),
+                Some(message) => self.give(from, item, message),
                 None => {
                     let wants = self.height.wants.entry(from).or_default();
                     let has_room = wants.len() < MAX_WANTS || wants.contains_key(&item);
@@ -84,7 +85,7 @@ impl Notary {
                 }
             }
         } else if height < self.height.number {
-            self.send(from, self.in_hindsight(height, item));
+            self.give(from, item, self.in_hindsight(height, item));
         }
     }
 
@@ -93,12 +94,24 @@ impl Notary {
             items.retain(|&item, since| {
                 // By then it has asked another, and a second copy would only hold up the rest.
                 let is_given_up = matches!(item, Item::Changes(_))
-                    && self.now.steady.ms_since(*since) > 2 * self.wait_ms(item);
-                !is_given_up && self.held(item).map(|message| self.send(notary, message)).is_none()
+                    && self.now.steady.ms_since(*since) > 2 * self.hedge_ms();
+                !is_given_up
+                    && self.held(item).map(|message| self.give(notary, item, message)).is_none()
             });
             if !items.is_empty() {
                 self.height.wants.insert(notary, items);
             }
+        }
+    }
+
+    /// A leader's link is what limits a seal, so only its relays get changes from it.
+    fn give(&mut self, to: NodeId, item: Item, message: Message) {
+        let (Item::Changes(hash), Message::Changes(_)) = (item, &message) else {
+            return self.send(to, message);
+        };
+        let round = &self.height.round;
+        if round.leader != self.me() || !self.height.has_followers() || round.relays.contains(&to) {
+            self.reply(to, message, Large::Changes(hash));
         }
     }
 
@@ -108,7 +121,7 @@ impl Notary {
             return;
         }
         let pushed = self.height.round.relays.contains(&self.me());
-        let wait_ms = if pushed { self.wait_ms(item) } else { 0 };
+        let wait_ms = if pushed { self.hedge_ms() } else { 0 };
         self.height.fetches.insert(item, (self.now.steady.plus_ms(wait_ms), 0));
     }
 
@@ -122,7 +135,7 @@ impl Notary {
         let now = self.now.steady;
         let due = self.height.fetches.iter().filter(|(_, (at, _))| *at <= now);
         for (item, tries) in due.map(|(&item, &(_, tries))| (item, tries)).collect::<Vec<_>>() {
-            let wait_ms = self.wait_ms(item) * (1 + (tries / RELAY_TRIES).min(8) as u64);
+            let wait_ms = self.hedge_ms() * (1 + (tries / RELAY_TRIES).min(8) as u64);
             self.height.fetches.insert(item, (now.plus_ms(wait_ms), tries + 1));
             if let Some(source) = self.source(tries).filter(|&source| source != self.me()) {
                 self.send(source, Message::Want { height: self.height.number, item });
@@ -133,12 +146,6 @@ impl Notary {
     /// How long to wait for one source before asking another.
     pub(super) fn hedge_ms(&self) -> u64 {
         self.height.intervals.hedge_ms() + self.busy_ms() / 4
-    }
-
-    /// The same for an item. Only the changes grow with a backlog, but they hold up what follows them.
-    fn wait_ms(&self, item: Item) -> u64 {
-        let share = if matches!(item, Item::Changes(_)) { 3 } else { 16 };
-        self.hedge_ms() + self.height.round.backlog_ms / share
     }
 
     fn source(&mut self, tries: usize) -> Option<NodeId> {

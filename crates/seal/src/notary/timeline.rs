@@ -51,7 +51,7 @@ impl Notary {
                 height: self.height.number,
                 number: round.number,
                 took_ms,
-                allowance_ms: self.busy_ms() + self.slow_disks.allowance_ms + round.backlog_ms,
+                allowance_ms: self.busy_ms() + self.slow_disks.allowance_ms,
                 bytes: line.changes.map(|it| it.1),
                 steps: [
                     ("proposal", round.proposal.as_ref().map(|it| since(it.1))),

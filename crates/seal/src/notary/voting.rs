@@ -56,7 +56,6 @@ impl Notary {
             return self.give_up();
         }
         let (now, cluster_time) = (self.now.steady, self.cluster_time());
-        self.weigh_backlog(header.time.min(cluster_time));
         let Height { round, intervals, .. } = &mut self.height;
         round.give_up_at = now.plus_ms(intervals.decide_ms(round.number)).min(round.ends_at);
         round.proposal = Some((proposal, now, cluster_time));
@@ -197,7 +196,7 @@ impl Notary {
         let tolerance_ms = intervals.tolerance_ms(header.round);
         // If the last seal was dated ahead, seal time creeps until the clocks catch up.
         let latest = cluster_time.plus_ms(tolerance_ms).max(self.tip.header().time.plus_ms(1));
-        let busy_ms = self.busy_ms() + self.gathering_ms();
+        let busy_ms = self.busy_ms();
         if !(cluster_time.minus_ms(tolerance_ms + busy_ms)..=latest).contains(&header.time) {
             self.doubt_clocks();
             return true;

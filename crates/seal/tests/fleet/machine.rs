@@ -7,7 +7,7 @@ use std::sync::Arc;
 use inquest_check::seal::{Excerpt, Row, Seal, SealedLoss};
 use inquest_log::notes::{NotesProof, Plan, SealedNotes, report_bytes};
 use inquest_log::{Entry, Extension, Head, Log, Packer, PageRef, PageSet, Record};
-use inquest_roster::{Incarnation, NodeId, Rosters, SecretKey, Signed, Signer, Time, encode};
+use inquest_roster::{Incarnation, NodeId, Rosters, SecretKey, Signed, Signer, Time, encoded_len};
 use inquest_rules::{Cause, Event, TableId, Tuple};
 use inquest_seal::recovery::{Link, LogCopy};
 use inquest_seal::{
@@ -43,6 +43,8 @@ pub struct Machine {
     pub witness: NodeId,
     /// Whether the promises are checked against it.
     pub is_watched: bool,
+    /// Whether it prints its slow rounds.
+    pub is_traced: bool,
     pub usage: Usage,
     pub double_voters: BTreeSet<NodeId>,
     pub fetched: Option<u64>,
@@ -62,7 +64,7 @@ pub struct Machine {
     log: Packer,
     pages: PageSet,
     extension: Extension,
-    process: Option<Process>,
+    process: Option<Box<Process>>,
 }
 
 /// What it costs a slow machine to send or receive a message.
@@ -78,6 +80,8 @@ pub struct Usage {
     pub sent_bytes: u64,
     pub sent_messages: u64,
     pub sent_ledgers: u64,
+    pub sent_changes: u64,
+    pub forwarded_reports: u64,
     pub saved_bytes: u64,
     pub peers: BTreeSet<NodeId>,
 }
@@ -89,6 +93,8 @@ struct Process {
     inbox: BTreeMap<(u64, u64), (NodeId, Message)>,
     delivered: u64,
     next_block_us: u64,
+    /// When the notary or the reporter is due, unless a test has touched them since their last turn.
+    timer_us: Option<u64>,
     /// When the notary's write ends, and what it has.
     writing: Option<(u64, Vec<Save>)>,
     /// When the core, and the network card, are free again.
@@ -121,6 +127,7 @@ impl Machine {
             closes_early_ms: 0,
             witness: NodeId(0),
             is_watched: true,
+            is_traced: false,
             usage: Usage::default(),
             double_voters: BTreeSet::new(),
             fetched: None,
@@ -169,7 +176,7 @@ impl Machine {
 
     pub fn admit(&mut self, now: Time, loss: SealedLoss) {
         // The first messages are lost.
-        self.process.as_mut().unwrap().reporter.admit(now, loss, &mut Vec::new());
+        self.process.as_mut().unwrap().touched().reporter.admit(now, loss, &mut Vec::new());
     }
 
     pub fn start(&mut self, now_us: u64, random: u64) {
@@ -178,17 +185,18 @@ impl Machine {
         let (rosters, now) = (self.rosters.clone(), self.clocks(now_us));
         let mut notary = Notary::new(signer.clone(), rosters.clone(), self.disk.clone(), now);
         notary.listen_until(now.steady.plus_ms(self.listen_ms));
-        self.process = Some(Process {
+        self.process = Some(Box::new(Process {
             notary,
             reporter: Reporter::new(signer.clone(), rosters),
             signer,
             inbox: BTreeMap::new(),
             delivered: 0,
             next_block_us: now_us + random % BLOCK_US,
+            timer_us: None,
             writing: None,
             busy_us: now_us,
             sending_us: now_us,
-        });
+        }));
     }
 
     /// Starts the process again on a machine that stays up, so that the notary's clock goes on.
@@ -229,7 +237,7 @@ impl Machine {
 
     pub fn fetch_seal(&mut self, now: Time) {
         // The first request is lost.
-        self.process.as_mut().unwrap().reporter.fetch_seal(now, &mut Vec::new());
+        self.process.as_mut().unwrap().touched().reporter.fetch_seal(now, &mut Vec::new());
     }
 
     pub fn set_rosters(&mut self, rosters: &Rosters) {
@@ -238,7 +246,7 @@ impl Machine {
         self.process.take_if(|process| Some(process.signer.key.public()) != listed);
         if let Some(process) = &mut self.process {
             process.signer.follow(rosters);
-            process.notary.set_rosters(rosters.clone());
+            process.touched().notary.set_rosters(rosters.clone());
             process.reporter.set_rosters(rosters.clone());
         }
     }
@@ -264,8 +272,7 @@ impl Machine {
 
     pub fn next_us(&self) -> Option<u64> {
         let process = self.process.as_ref()?;
-        let deadlines = [process.notary.next_deadline(), process.reporter.next_deadline()];
-        let timers = deadlines.into_iter().flatten().map(|time| time.0.saturating_mul(1_000));
+        let timers = std::iter::once(process.timer_us.unwrap_or_else(|| process.find_timer_us()));
         let arrival = process.inbox.keys().next().map(|&(at_us, _)| at_us);
         let written = process.writing.as_ref().map(|&(at_us, _)| at_us);
         Some(
@@ -286,8 +293,8 @@ impl Machine {
             let mut process = self.process.take().unwrap();
             let arrived = process.inbox.first_key_value().filter(|(key, _)| key.0 <= at_us);
             let receiving_us = (self.pace.zip(arrived))
-                .map_or(0, |(pace, (_, (_, message)))| pace.us(encode(message).len() as u64));
-            let (sends, cpu_us) = self.turn(&mut process, at_us);
+                .map_or(0, |(pace, (_, (_, message)))| pace.us(encoded_len(message) as u64));
+            let (sends, cpu_us) = self.turn(&mut process, at_us, metered);
             self.usage.cpu_us += cpu_us;
             process.busy_us = at_us + if metered { cpu_us } else { receiving_us };
             process.sending_us = process.sending_us.max(process.busy_us);
@@ -300,23 +307,33 @@ impl Machine {
                 let delay_us = self.lie.map_or(0, |lie| lie.delay_ms(&message)) * 1_000;
                 all.push((process.sending_us + delay_us, to, message));
             }
+            process.timer_us = Some(process.find_timer_us());
             self.process = Some(process);
         }
         all
     }
 
     /// Handles one message, or else the timers. Returns the sends and the CPU time.
-    fn turn(&mut self, process: &mut Process, at_us: u64) -> (Vec<(NodeId, Message)>, u64) {
+    fn turn(
+        &mut self,
+        process: &mut Process,
+        at_us: u64,
+        metered: bool,
+    ) -> (Vec<(NodeId, Message)>, u64) {
         let now = self.clocks(at_us);
         let (mut notarial, mut reported) = (NotaryOutput::default(), Vec::new());
         let head = self.close_block(process, at_us);
-        let before_us = cpu_us();
+        let before_us = metered.then(cpu_us);
         if let Some(head) = head {
             let (proof, holders) = (self.prove(&head.body), vec![self.witness]);
             process.reporter.report(now.steady, head, proof, holders, &mut reported);
         }
         let arrived = process.inbox.first_entry().filter(|entry| entry.key().0 <= at_us);
-        match arrived.map(|entry| entry.remove()) {
+        let (arrived, mut floods) = (arrived.map(|entry| entry.remove()), Vec::new());
+        if let (Some(lie), Some((_, Message::Propose(proposal)))) = (self.lie, &arrived) {
+            floods = lie.floods(&proposal.header, || self.next_report(&process.signer, at_us));
+        }
+        match arrived {
             Some((from, message)) if message.is_for_reporter() => {
                 process.reporter.receive(now.steady, from, message, &mut reported);
             }
@@ -334,14 +351,20 @@ impl Machine {
             let bases = saves.iter().filter(|save| matches!(save, Save::Base(_))).count() as u64;
             process.writing = Some((at_us + (1 + 2 * bases) * self.write_ms * 1_000, saves));
         }
-        let spent_us = cpu_us() - before_us;
+        let spent_us = before_us.map_or(0, |before_us| cpu_us() - before_us);
         self.double_voters.extend(notarial.double_votes.iter().map(|[vote, _]| vote.signer));
         self.notes_kept.extend(notarial.notes.iter().map(|(node, page)| (*node, page.reference())));
+        if self.is_traced {
+            notarial.slow_rounds.iter().for_each(|it| println!("{} {it}", now.steady));
+        }
         let is_founded = process.notary.latest().is_some();
         let mut sends = match self.lie {
             Some(lie) => lie.tells(notarial.sends, &process.signer, is_founded),
             None => notarial.sends,
         };
+        for message in floods {
+            sends.extend(self.rosters.duties().notaries().iter().map(|&to| (to, message.clone())));
+        }
         for output in reported {
             match output {
                 ReporterOutput::Send(to, message) => sends.push((to, message)),
@@ -432,6 +455,18 @@ impl Machine {
     }
 }
 
+impl Process {
+    fn find_timer_us(&self) -> u64 {
+        let deadlines = [self.notary.next_deadline(), self.reporter.next_deadline()];
+        deadlines.into_iter().flatten().min().map_or(u64::MAX, |time| time.0.saturating_mul(1_000))
+    }
+
+    fn touched(&mut self) -> &mut Self {
+        self.timer_us = None;
+        self
+    }
+}
+
 impl Pace {
     fn us(self, bytes: u64) -> u64 {
         self.message_us + bytes / self.bytes_per_us
@@ -440,9 +475,13 @@ impl Pace {
 
 impl Usage {
     fn count(&mut self, to: NodeId, message: &Message) -> u64 {
-        let bytes = encode(message).len() as u64;
+        let bytes = encoded_len(message) as u64;
         self.sent_bytes += bytes;
         self.sent_ledgers += u64::from(matches!(message, Message::Latest(_)));
+        self.sent_changes += u64::from(matches!(message, Message::Changes(_)));
+        if let Message::Forward(reports) = message {
+            self.forwarded_reports += reports.len() as u64;
+        }
         self.peers.insert(to);
         bytes
     }

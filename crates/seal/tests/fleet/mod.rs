@@ -23,6 +23,8 @@ pub use promises::Promises;
 /// 2027-01-01, in microseconds.
 const START_US: u64 = 1_798_761_600_000_000;
 
+const PARALLEL_FROM: usize = 500;
+
 pub struct Network {
     /// One way. Machines run in parallel within the least delay.
     pub delay_ms: std::ops::RangeInclusive<u64>,
@@ -76,6 +78,18 @@ impl Fleet {
             twins: BTreeMap::new(),
             now_us: START_US,
         }
+    }
+
+    /// Each log has a month's peaks, and notes in one block of so many. The machines share what they know
+    /// of signatures, which makes a large fleet affordable.
+    pub fn paced(nodes: u16, seed: u64, pace: Pace, blocks_per_input: u64) -> Self {
+        let mut fleet = Self::with_history(nodes, seed, 0b111_1111_1110_0000);
+        let rosters = fleet.rosters.clone().remembering_signatures();
+        for machine in &mut fleet.machines {
+            (machine.pace, machine.rosters) = (Some(pace), rosters.clone());
+            (machine.has_notes, machine.blocks_per_input) = (true, Some(blocks_per_input));
+        }
+        fleet
     }
 
     pub fn started(nodes: u16, seed: u64) -> Self {
@@ -209,8 +223,8 @@ impl Fleet {
             (next_us.max(self.now_us) + self.network.delay_ms.start() * 1_000).min(end_us);
         let (from_us, metered) = (self.now_us, self.network.metered);
         let run = |machine: &mut Machine| machine.run(from_us..until_us, metered);
-        let sent: Vec<_> = match metered {
-            true => self.machines.par_iter_mut().with_max_len(1).map(run).collect(),
+        let sent: Vec<_> = match metered || self.machines.len() > PARALLEL_FROM {
+            true => self.machines.par_iter_mut().with_max_len(8).map(run).collect(),
             false => self.machines.iter_mut().map(run).collect(),
         };
         self.now_us = until_us;

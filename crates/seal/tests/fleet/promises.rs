@@ -13,6 +13,8 @@ use super::machine::{Machine, Send};
 pub struct Promises {
     /// Who has been seen to propose, until a test clears it.
     pub proposers: Vec<NodeId>,
+    /// In bytes.
+    pub largest_changes: usize,
     /// By height: the seal, and when a notary first sent anything after having it.
     pub seals: BTreeMap<u64, (Arc<Seal>, Time)>,
     /// Whether a test has taken the last tables from every notary, so that rows may start again from
@@ -54,6 +56,9 @@ impl Promises {
                 Message::Vote(vote) => self.no_second_vote(vote.signer, vote.body),
                 Message::Propose(_) if self.proposers.last() != Some(&machine.node) => {
                     self.proposers.push(machine.node);
+                }
+                Message::Changes(bytes) => {
+                    self.largest_changes = self.largest_changes.max(bytes.len())
                 }
                 // A leader's own vote shows only in its certificate.
                 Message::Quorum(phase, quorum)
