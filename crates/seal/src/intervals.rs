@@ -66,6 +66,11 @@ impl Intervals {
         self.nodes
     }
 
+    /// A notary that is up to this many seals behind follows them, in place of fetching the ledger.
+    pub fn followed_seals(self) -> u64 {
+        (self.nodes / 80).max(1)
+    }
+
     /// How far behind now the last seal's time may fall, before its leader is given up on.
     pub fn stale_ms(self) -> u64 {
         self.seal_ms + self.decide_ms(0) + self.propose_ms(0) / 2

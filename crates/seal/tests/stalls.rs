@@ -117,6 +117,39 @@ fn a_liar_cannot_live_off_the_time_for_a_stall() {
     }
 }
 
+/// Nothing that either side has sent meanwhile arrives, and by then wishes are repeated only every few seconds.
+#[test]
+fn sealing_resumes_soon_after_a_long_cut() {
+    let mut fleet = started(600, 100);
+    let notaries = fleet.notaries();
+    for cut_ms in [15_000, 16_000] {
+        notaries.iter().step_by(2).for_each(|&it| fleet.machine(it).side = 1);
+        fleet.run(cut_ms);
+        fleet.machines.iter_mut().for_each(|it| it.side = 0);
+        let height = fleet.promises.height();
+        fleet.run_until(1_500, |it| it.promises.height() > height);
+        fleet.run_until(10_000, Fleet::is_healthy);
+    }
+}
+
+/// Three more seals are made while it checks a ledger.
+#[test]
+fn a_notary_that_was_away_catches_up_although_ledgers_take_long() {
+    let mut fleet = started(480, 100);
+    for away_ms in [3_000, 9_000] {
+        let notary = fleet.notaries().into_iter().find(|&it| it != fleet.leader()).unwrap();
+        (fleet.machine(notary).side, fleet.machine(notary).ledger_ms) = (1, 3_000);
+        fleet.run(away_ms);
+        fleet.machine(notary).side = 0;
+        let votes = |it: &Fleet| {
+            let machine = &it.machines[notary.index()];
+            assert_eq!(machine.sealing().halt, None);
+            it.promises.last_vote(notary) >= it.promises.height()
+        };
+        fleet.run_until(if away_ms < 6_000 { 2_500 } else { 7_000 }, votes);
+    }
+}
+
 /// `SEAL_CASES` has the nodes, the MB/s and the pause in seconds of each run, as in `600,16,24 2400,40,180`.
 #[test]
 #[ignore = "a measurement"]

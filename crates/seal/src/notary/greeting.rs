@@ -99,6 +99,13 @@ impl Notary {
         let reply =
             if self.timekeeping.doubts_start() { Message::Unsure } else { Message::Standing };
         self.send(from, reply(Box::new(standing)));
+        // Wishes are repeated ever more seldom, so this is the first sign that a cut has ended.
+        if self.is_seated() && !self.holds_back() && self.awaits_wish_of(from, theirs.0) {
+            self.send(
+                from,
+                Message::Wish { height: self.height.number, round: self.height.wished },
+            );
+        }
         if self.is_seated() && self.waking.as_ref().is_some_and(|waking| !waking.has_heard(from)) {
             self.hello(from);
         }

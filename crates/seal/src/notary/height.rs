@@ -24,6 +24,8 @@ pub(super) struct Height {
     pub round: Round,
     /// Never less than the round's number.
     pub wished: u32,
+    /// When the others were last told of that.
+    pub wished_at: Time,
     /// The quorum of prevotes from the latest round that is known to have one.
     pub lock: Option<Arc<Quorum>>,
     /// A quorum of precommits, until its changes are here.
@@ -92,6 +94,7 @@ impl Height {
             committee,
             intervals,
             wished: 0,
+            wished_at: now,
             lock: None,
             decision: None,
             kept: Vec::new(),

@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use inquest_check::seal::Phase;
 use inquest_roster::NodeId;
 
@@ -25,7 +24,23 @@ impl Notary {
         } else if height == number && round < self.height.round.number && self.is_seated() {
             self.send(from, Message::Wish { height, round: self.height.wished });
         }
+        if self.awaits_wish_of(from, height) && round > self.height.round.number {
+            // If that notary could not be heard until now, it has probably not heard this one either.
+            let told_ms = self.now.steady.ms_since(self.height.wished_at);
+            if told_ms >= self.height.intervals.repeat_ms() {
+                self.tell_wish();
+            }
+        }
         self.note_wish(from, height, round);
+    }
+
+    /// Whether this notary has given up on the round at `height`, and has not heard that `notary` has too.
+    pub(super) fn awaits_wish_of(&self, notary: NodeId, height: u64) -> bool {
+        let Height { number, wished, round, committee, .. } = &self.height;
+        height == *number
+            && *wished > round.number
+            && committee.seats(notary)
+            && self.wishes.get(&notary).is_none_or(|&wish| wish <= (height, round.number))
     }
 
     pub(super) fn note_wish(&mut self, from: NodeId, height: u64, round: u32) {
@@ -52,6 +67,7 @@ impl Notary {
     }
 
     fn tell_wish(&mut self) {
+        self.height.wished_at = self.now.steady;
         if self.is_seated() {
             self.broadcast(&Message::Wish {
                 height: self.height.number,
@@ -114,22 +130,23 @@ impl Notary {
         self.keep(header.changes, changes.clone());
         self.save(&Entry::Decided(Arc::clone(&decision)));
         let tip = Tip::drafted(header.clone(), decision.votes.clone(), draft, &self.rosters);
-        self.take_tip(tip, Some(changes));
+        self.recent.push(decision, changes, self.height.intervals.followed_seals());
+        self.take_tip(tip, true);
     }
 
-    pub(super) fn take_tip(&mut self, mut tip: Tip, changes: Option<Bytes>) {
+    pub(super) fn take_tip(&mut self, mut tip: Tip, followed: bool) {
         self.tell_if_round_was_slow();
         self.out.notes.append(&mut tip.notes);
         self.out.fleet_logs.extend(tip.fleet_log.clone());
         let next = Height::after(&tip, &self.rosters, self.now.steady);
         let last = std::mem::replace(&mut self.height, next);
-        let followed = changes.is_some();
         let before = std::mem::replace(&mut self.tip, tip);
-        (self.tip_changes, self.current) = (changes, true);
+        self.current = true;
         self.recollection.followed(self.me(), self.tip.header(), self.tip.table(), followed);
         self.forget_shown();
         self.clocks.observe_seal(self.tip.header().time, self.now);
         self.ahead.clear();
+        self.pursue();
         let next = self.height.number.saturating_add(1);
         self.wishes.retain(|_, &mut (height, _)| height <= next);
         self.offers.sealed(&self.tip);
@@ -140,7 +157,7 @@ impl Notary {
         self.review_slow_disks();
         self.sealed(last.round.leader);
         self.tell_guests();
-        if followed {
+        if followed && self.pursued.is_none() {
             self.time_leader(before.header());
         }
         // A leader whose seal had to be finished by a later round has failed too.

@@ -120,7 +120,7 @@ impl Notary {
         if self.height.fetches.contains_key(&item) || self.held(item).is_some() {
             return;
         }
-        let pushed = self.height.round.relays.contains(&self.me());
+        let pushed = self.height.round.relays.contains(&self.me()) && !self.is_pursuing();
         let wait_ms = if pushed { self.hedge_ms() } else { 0 };
         self.height.fetches.insert(item, (self.now.steady.plus_ms(wait_ms), 0));
     }
@@ -177,15 +177,12 @@ impl Notary {
     /// The best reply to a notary that is still at an earlier height.
     fn in_hindsight(&self, height: u64, item: Item) -> Message {
         let header = self.tip.header();
-        match (item, &self.tip_changes) {
-            (Item::Changes(hash), Some(changes)) if hash == header.changes => {
-                Message::Changes(changes.clone())
-            }
-            (Item::Quorum(_), _) if height == header.height => {
+        self.recent.find(height, item).unwrap_or_else(|| match item {
+            Item::Quorum(_) if height == header.height => {
                 let (header, votes) = (header.clone(), self.tip.seal().certificate.clone());
                 Message::Quorum(Phase::Precommit, Arc::new(Quorum { header, votes }))
             }
             _ => Message::Ready { height: header.height, phase: Phase::Precommit },
-        }
+        })
     }
 }

@@ -33,6 +33,8 @@ pub struct Machine {
     pub write_ms: u64,
     /// If set, each message takes it time, the same in every run.
     pub pace: Option<Pace>,
+    /// How long it takes to check a whole ledger.
+    pub ledger_ms: u64,
     /// How long it listens for nodes that its roster lacks, when it starts.
     pub listen_ms: u64,
     /// Whether the log stands still, as when its witnesses are gone.
@@ -122,6 +124,7 @@ impl Machine {
             clock_error_ms: 0,
             write_ms: 0,
             pace: None,
+            ledger_ms: 0,
             listen_ms: 0,
             stuck: false,
             closes_early_ms: 0,
@@ -294,6 +297,8 @@ impl Machine {
             let arrived = process.inbox.first_key_value().filter(|(key, _)| key.0 <= at_us);
             let receiving_us = (self.pace.zip(arrived))
                 .map_or(0, |(pace, (_, (_, message)))| pace.us(encoded_len(message) as u64));
+            let is_ledger = matches!(arrived, Some((_, (_, Message::Latest(_)))));
+            let receiving_us = receiving_us + u64::from(is_ledger) * self.ledger_ms * 1_000;
             let (sends, cpu_us) = self.turn(&mut process, at_us, metered);
             self.usage.cpu_us += cpu_us;
             process.busy_us = at_us + if metered { cpu_us } else { receiving_us };

@@ -44,6 +44,11 @@ impl Promises {
         row.map_or(Time(0), |row| row.head.body.closed)
     }
 
+    /// The greatest height at which it has voted.
+    pub fn last_vote(&self, notary: NodeId) -> u64 {
+        self.votes.keys().filter(|it| it.0 == notary).map(|it| it.1).max().unwrap_or(0)
+    }
+
     pub fn observe(&mut self, machine: &Machine, sends: &[Send]) {
         if let Some(seal) = machine.latest().filter(|_| machine.is_watched) {
             self.one_seal_for_each_height(

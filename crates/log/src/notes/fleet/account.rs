@@ -154,6 +154,16 @@ impl Facts {
         }
     }
 
+    /// The same as setting each in turn.
+    pub fn after(mut said: Vec<Said>) -> Self {
+        said.sort_by(|a, b| a.0.cmp(&b.0));
+        said.reverse();
+        said.dedup_by(|earlier, later| earlier.0 == later.0);
+        said.retain(|(_, value)| value.stands());
+        let bytes = said.iter().map(|(topic, value)| cost(topic, value)).sum();
+        Self { by_topic: said.into_iter().rev().collect(), bytes }
+    }
+
     fn of(book: &Book, roster_version: u32) -> Self {
         let (mut facts, list) = (Self::default(), &book.list);
         let sent = list.sent.iter().map(|(peer, tables)| Topic::Sent(*peer).with(tables));

@@ -100,14 +100,13 @@ impl Builder {
         if !is_sound || builder.hash_of_accounts() != accounts || builder.carried() != *carried {
             return Err(MALFORMED);
         }
-        let mut filed = vec![Facts::default(); builder.accounts.len()];
+        // Node by node, since a large fleet's facts are too many for the processor's caches.
+        let mut said = vec![Vec::new(); builder.accounts.len()];
         for entry in entries_of(builder.snapshot.iter().chain(&builder.runs))? {
-            let facts = filed.get_mut(entry.node.index()).ok_or(MALFORMED)?;
-            if !entry.is_lag() {
-                facts.set((entry.topic, entry.value));
-            }
+            let own = said.get_mut(entry.node.index()).ok_or(MALFORMED)?;
+            own.extend((!entry.is_lag()).then_some((entry.topic, entry.value)));
         }
-        builder.filed = Arc::new(filed.into_iter().map(Arc::new).collect());
+        builder.filed = Arc::new(said.into_iter().map(|it| Arc::new(Facts::after(it))).collect());
         Ok(builder)
     }
 
