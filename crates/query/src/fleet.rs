@@ -397,14 +397,18 @@ fn needs_recovery(
     let all = || sealing.iter().map(|(node, it)| (roster.name(*node), it));
     let halted =
         all().filter(|_| !is_sealing).filter_map(|(name, it)| Some((name, it.halt.as_ref()?)));
-    // One that has only fallen behind gets its table from a correct notary that has got that far.
+    // One that has only fallen behind gets its table from a correct notary that has got that far, or will. One that
+    // waits in vain halts all the others.
+    let voting =
+        sealing.iter().filter(|(node, it)| rosters.duties().is_notary(*node) && it.halt.is_none());
+    let can_go_on = voting.count() >= rosters.duties().quorum();
     let is_only_behind = |halt: &Halt| {
         let &Halt::AwaitsTable { height, time } = halt else { return false };
         let is_later = |it: &Arc<Excerpt>| it.header.height >= height && it.header.time >= time;
         let has_gone_on = |(node, it): &&(NodeId, Sealing)| {
             rosters.duties().is_notary(*node) && it.halt.is_none() && it.seen.iter().any(is_later)
         };
-        sealing.iter().filter(has_gone_on).count() > rosters.duties().max_liars()
+        can_go_on || sealing.iter().filter(has_gone_on).count() > rosters.duties().max_liars()
     };
     let most = halted
         .filter(|(_, halt)| !is_only_behind(halt))

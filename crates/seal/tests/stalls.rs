@@ -136,7 +136,7 @@ fn sealing_resumes_soon_after_a_long_cut() {
 #[test]
 fn a_notary_that_was_away_catches_up_although_ledgers_take_long() {
     let mut fleet = started(480, 100);
-    for away_ms in [3_000, 9_000] {
+    for away_ms in [9_000, 3_000] {
         let notary = fleet.notaries().into_iter().find(|&it| it != fleet.leader()).unwrap();
         (fleet.machine(notary).side, fleet.machine(notary).ledger_ms) = (1, 3_000);
         fleet.run(away_ms);

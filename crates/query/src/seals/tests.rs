@@ -158,11 +158,12 @@ async fn status_says_to_recover_when_every_notary_is_empty() {
     assert_eq!(fleet.horizon_state, HorizonState::Stale);
 }
 
-/// Every seal is old, as in an overloaded fleet. One notary that has gone on may be a liar.
+/// Every seal is old, as in an overloaded fleet. One notary that has gone on may be a liar. The others may have
+/// been asked before they had the seal that one waits for.
 #[tokio::test]
 async fn status_does_not_say_to_recover_for_a_notary_that_is_only_behind() {
     for (ahead, (height, time), needs_recovery) in
-        [(6, (8, 3_009), false), (6, (5, 9), false), (1, (8, 3_009), true)]
+        [(6, (8, 3_009), false), (6, (5, 9), false), (6, (4, 8), false), (1, (8, 3_009), true)]
     {
         let mut stage = Stage::new(7).await;
         let (notaries, halt) =

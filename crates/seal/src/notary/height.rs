@@ -37,7 +37,7 @@ pub(super) struct Height {
     /// What this notary is fetching: when to ask next, and how often it has asked.
     pub fetches: BTreeMap<Item, (Time, usize)>,
     /// How often it has tried to catch up without a whole ledger.
-    pub certificate_asks: u32,
+    pub tries_to_follow: u32,
     /// What other notaries wait for from this one, and since when.
     pub wants: BTreeMap<NodeId, BTreeMap<Item, Time>>,
 }
@@ -100,7 +100,7 @@ impl Height {
             kept: Vec::new(),
             checked: None,
             fetches: BTreeMap::new(),
-            certificate_asks: 0,
+            tries_to_follow: 0,
             wants: BTreeMap::new(),
         }
     }

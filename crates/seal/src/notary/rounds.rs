@@ -10,6 +10,7 @@ use inquest_check::seal::Phase;
 use inquest_roster::NodeId;
 
 use super::Notary;
+use super::catching_up::MAX_TRIES_TO_FOLLOW;
 use super::height::{Height, Round};
 use crate::ledger::{Changes, Tip};
 use crate::saved::Entry;
@@ -124,7 +125,7 @@ impl Notary {
         };
         let Some(draft) = draft.filter(|draft| draft.fits(header)) else {
             // Only a damaged table of our own leads here. Another notary's seal replaces it.
-            self.height.decision = None;
+            (self.height.decision, self.height.tries_to_follow) = (None, MAX_TRIES_TO_FOLLOW);
             return self.suspect_behind();
         };
         self.keep(header.changes, changes.clone());
