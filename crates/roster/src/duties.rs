@@ -6,11 +6,13 @@
 mod places;
 mod ring;
 mod seats;
+mod size;
 mod spread;
 
 use std::collections::BTreeSet;
 
 use self::places::Places;
+use self::size::Size;
 use crate::{Format, NodeId, Racks, Roster};
 
 /// How many witnesses keep a copy of each log.
@@ -26,7 +28,7 @@ pub struct Duties {
     /// By node.
     ring_indices: Vec<u16>,
     places: Places,
-    max_liars: usize,
+    size: Size,
     format: Format,
 }
 
@@ -47,24 +49,32 @@ impl Duties {
         before: Option<(&Self, &[NodeId])>,
     ) -> Self {
         let places = Places::of(roster, racks);
-        let max_liars = (places.active / 20).max(1);
-        let crash_slack = (max_liars / 10).max(1);
-        let count = (3 * (max_liars + crash_slack) + 1).min(places.active);
+        let size = Size::of(&places, Self::outlive_a_rack(format, racks));
         let (mut notaries, ring) = match before {
-            None => (seats::dealt(&places, count), ring::dealt(&places)),
+            None => (seats::dealt(&places, size), ring::dealt(&places)),
             Some((before, moved)) => {
-                (seats::after(before, &places, count), ring::after(&before.ring, moved, &places))
+                (seats::after(before, &places, size), ring::after(&before.ring, moved, &places))
             }
         };
         notaries.sort_unstable();
         let mut ring_indices = vec![0; ring.len()];
         ring.iter().zip(0..=u16::MAX).for_each(|(node, index)| ring_indices[node.index()] = index);
-        Self { notaries, ring, ring_indices, places, max_liars, format }
+        Self { notaries, ring, ring_indices, places, size, format }
+    }
+
+    /// Whether the seats are chosen so that sealing goes on without any one rack.
+    pub(crate) fn outlive_a_rack(format: Format, racks: &Racks) -> bool {
+        format >= Format::Sixth && !racks.is_empty()
     }
 
     /// `f`: 5% of the active nodes, and at least one.
     pub fn max_liars(&self) -> usize {
-        self.max_liars
+        self.size.liars
+    }
+
+    /// How many notaries may lie, or be misled after a lost disk.
+    pub fn max_misled(&self) -> usize {
+        self.size.misled.min(self.size.spare())
     }
 
     /// In ascending order.
@@ -76,9 +86,9 @@ impl Duties {
         self.notaries.binary_search(&node).is_ok()
     }
 
-    /// How many notaries must sign a seal: more than two thirds.
+    /// How many notaries must sign a seal. Any two quorums share more than [may be misled](Self::max_misled).
     pub fn quorum(&self) -> usize {
-        self.notaries.len() * 2 / 3 + 1
+        self.size.quorum()
     }
 
     /// The node and its first witnesses. Beside the notaries, they keep the evidence of its losses.

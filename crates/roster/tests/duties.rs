@@ -66,6 +66,32 @@ fn copies_and_seats_are_spread_over_racks_however_those_were_named() {
     }
 }
 
+/// Both when founded and after an upgrade, and a further version moves no seat.
+#[test]
+fn a_quorum_outlives_any_one_of_three_or_more_even_racks() {
+    for (nodes, count) in (9..130).chain([599]).flat_map(|it| [3, 4, 5].map(|count| (it, count))) {
+        let roster =
+            Roster { nodes: (0..nodes).map(|it| member(it, it)).collect(), ..roster_of(0) };
+        let racks: Racks = (0..nodes).map(|it| (NodeId(it), format!("r{}", it % count))).collect();
+        let fifth = Rosters::found_in(Format::Fifth, &root(), roster.clone()).unwrap();
+        let next = Roster { version: 1, ..roster.clone() };
+        let fifth =
+            fifth.extended_placing(Format::Fifth, &root(), next, Vec::new(), &racks).unwrap();
+        let founded = Rosters::found_with_racks(&root(), roster, &racks).unwrap();
+        for rosters in [founded, changed(&fifth, |_, _| {})] {
+            let (duties, case) = (rosters.duties(), format!("{nodes} nodes in {count} racks"));
+            let (all, quorum) = (duties.notaries(), duties.quorum());
+            let without = |rack| all.iter().filter(|it| it.0 % count != rack).count();
+            let liars = if count == 3 && nodes >= 15 { duties.max_liars().min(20) } else { 0 };
+            assert!((0..count).all(|rack| without(rack) >= quorum + liars), "{case}");
+            assert!(2 * quorum - all.len() > duties.max_misled(), "{case}");
+            assert!(duties.max_misled() > duties.max_liars(), "{case}");
+            let moved = changed(&rosters, |it, _| it.nodes[0].address = "host-0:9999".into());
+            assert_eq!(moved.duties().notaries(), all, "{case}");
+        }
+    }
+}
+
 #[test]
 fn with_two_racks_a_log_is_in_both_and_on_four_hosts() {
     let rosters = Rosters::found_with_racks(&root(), roster(), &racks(2)).unwrap();
@@ -106,7 +132,11 @@ fn copies(rosters: &Rosters) -> BTreeSet<(NodeId, NodeId)> {
 
 /// Ten nodes on each host.
 fn roster() -> Roster {
-    let nodes = (0..NODES).map(|node| member(node, node / 10)).collect();
+    roster_of(NODES)
+}
+
+fn roster_of(nodes: u16) -> Roster {
+    let nodes = (0..nodes).map(|node| member(node, node / 10)).collect();
     let (operators, program, timing) = (Vec::new(), String::new(), Timing::default());
     Roster { version: 0, nodes, operators, program, timing }
 }

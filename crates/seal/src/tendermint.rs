@@ -10,7 +10,8 @@ use inquest_check::seal::{Certificate, Phase};
 use inquest_roster::{Hash, NodeId};
 use malachite_driver::{Driver, Input, Output, ThresholdParams};
 use malachite_types::{
-    NilOrVal, PolkaCertificate, PolkaSignature, Round, SignedMessage, Timeout, Validity, VoteType,
+    NilOrVal, PolkaCertificate, PolkaSignature, Round, SignedMessage, ThresholdParam, Timeout,
+    Validity, VoteType,
 };
 
 use self::context::{Height, Notaries, Offer, Sealing, Seat, Value};
@@ -33,7 +34,11 @@ impl Tendermint {
     /// A driver at the start of `round`, holding `lock` if that is from an earlier round.
     pub fn enter(committee: &Committee, me: NodeId, round: u32, lock: Option<&Quorum>) -> Self {
         let notaries = Notaries(committee.notaries.iter().copied().map(Seat).collect());
-        let driver = Driver::new(Sealing, Height, notaries, Seat(me), ThresholdParams::default());
+        // A threshold is met by more than that share.
+        let quorum =
+            ThresholdParam::new(committee.quorum as u64 - 1, committee.notaries.len() as u64);
+        let thresholds = ThresholdParams { quorum, ..ThresholdParams::default() };
+        let driver = Driver::new(Sealing, Height, notaries, Seat(me), thresholds);
         // The driver wants a proposer with a seat. The true one has been checked already.
         let mut this = Self { driver, leader: Seat(committee.notaries[0]) };
         if let Some(Quorum { header, votes }) = lock.filter(|lock| lock.votes.round < round) {

@@ -168,14 +168,17 @@ mod tests {
     }
 
     #[test]
-    fn three_equal_racks_get_a_warning_and_four_do_not() {
+    fn two_equal_racks_get_a_warning_and_three_do_not() {
         let warning_with = |count: u16| {
             let roster = grown(None, 0..12).latest().clone();
             let racks = (0..12).map(|node| (NodeId(node), format!("a{}", node % count))).collect();
             warning(&Rosters::found_with_racks(&root(), roster, &racks).unwrap())
         };
-        assert!(warning_with(3).unwrap().contains("3 of the 7 notaries, and at most 2"));
-        assert_eq!((warning_with(4), warning(&grown(None, 0..12))), (None, None));
+        assert!(warning_with(2).unwrap().contains("4 of the 7 notaries, and at most 2"));
+        assert_eq!(
+            [warning_with(3), warning_with(4), warning(&grown(None, 0..12))],
+            [None, None, None]
+        );
     }
 
     #[test]

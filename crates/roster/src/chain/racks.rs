@@ -94,7 +94,11 @@ impl Version {
             let changed = self.changes.iter().flat_map(|it| &it.nodes).map(|(node, _)| *node);
             let mut changed: Vec<NodeId> =
                 changed.chain(self.notes.racks.iter().map(|(node, _)| *node)).collect();
-            if changed.is_empty() && last.format > Format::First {
+            let is_spread = |it: &Self| Duties::outlive_a_rack(it.format, &it.racks);
+            if changed.is_empty()
+                && last.format > Format::First
+                && is_spread(last) == is_spread(self)
+            {
                 return duties.clone();
             }
             changed.sort_unstable();

@@ -81,6 +81,15 @@ impl Sizes {
         self.sizes[usize::from(number)].into()
     }
 
+    pub fn all(&self) -> impl Iterator<Item = usize> {
+        self.sizes.iter().map(|&size| size.into())
+    }
+
+    /// How many have an active node.
+    pub fn occupied(&self) -> usize {
+        self.occupied
+    }
+
     /// How many others have an active node.
     pub fn besides(&self, number: u16) -> usize {
         self.occupied - usize::from(self.size(number) > 0)

@@ -92,6 +92,16 @@ impl Fleet {
         fleet
     }
 
+    /// The nodes take the sites in turn.
+    pub fn in_sites(sites: u16, nodes: u16, seed: u64) -> Self {
+        let mut fleet = Self::new(nodes, seed);
+        let racks = (0..nodes).map(|node| (NodeId(node), format!("s{}", node % sites))).collect();
+        let roster = fleet.rosters.latest().clone();
+        fleet.rosters = Rosters::found_with_racks(&root(), roster, &racks).unwrap();
+        fleet.machines.iter_mut().for_each(|machine| machine.set_rosters(&fleet.rosters));
+        fleet
+    }
+
     pub fn started(nodes: u16, seed: u64) -> Self {
         let mut fleet = Self::new(nodes, seed);
         fleet.start_all();

@@ -60,7 +60,7 @@ impl Certificate {
         let still_listed = |&node: &NodeId| {
             latest.is_active(node) && latest.member(node).map(|now| now.key) == key_then(node)
         };
-        self.signers().filter(still_listed).count() > duties.notaries().len() - duties.quorum()
+        self.signers().filter(still_listed).count() > duties.max_misled()
     }
 
     /// Checks that a quorum of the header's notaries voted for it in `phase`. A seat is the node's,
