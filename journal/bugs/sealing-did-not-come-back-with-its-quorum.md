@@ -8,7 +8,7 @@ Each leader was replaced while it was still sending, and each notary asked sever
 
 **Fix.** See [the decision](../decisions/seals-after-a-stall.md).
 
-**Tests.** `seal/tests/stalls.rs`, and `a_complaint_is_not_multiplied_onto_the_leader`. **It has not been run on real machines.**
+**Tests.** `seal/tests/stalls.rs`, and `a_complaint_is_not_multiplied_onto_the_leader`.
 
-**Cost.** A lying leader can use up to 13 s after a stall in a fleet of over 600 nodes, and a dead one 3 s more than before.
-After a stall of over 32 s, routing questions read the logs of the nodes that have yet to bring their notes. That holds for good for questions about those seconds, as it did for the stall itself.
+**Cost.** A lying leader can use up to 5 s more after a stall, and half as much with each seal that follows.
+After a stall of over 10 s in a large fleet, or 32 s in any, routing questions read the logs of the nodes that have yet to bring their notes. That holds for good for questions about those seconds, as it did for the stall itself.
