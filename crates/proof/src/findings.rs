@@ -145,7 +145,12 @@ impl<'w> Findings<'w> {
 
     /// For a try that lacks much. It runs no more tasks itself, since all cores can run them afterwards.
     pub(crate) fn close(&self) {
-        self.is_closed.store(true, Relaxed);
+        self.set_closed(true);
+    }
+
+    /// Closes it or opens it again, and returns whether it was closed.
+    pub(crate) fn set_closed(&self, is_closed: bool) -> bool {
+        self.is_closed.swap(is_closed, Relaxed)
     }
 
     pub fn into_taken(self) -> Taken {

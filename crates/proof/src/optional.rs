@@ -36,6 +36,19 @@ impl<'w> Prover<'w> {
         (found, met)
     }
 
+    /// Runs a part of a search that repeats very often. What that lacks is left to all cores, which also run what it leads to.
+    pub fn in_bulk<S: AsMut<Self>, T>(
+        search: &mut S,
+        is_long: bool,
+        part: impl FnOnce(&mut S) -> T,
+    ) -> T {
+        let findings = search.as_mut().findings;
+        let was_closed = is_long.then(|| findings.set_closed(true));
+        let found = part(search);
+        was_closed.map(|it| findings.set_closed(it));
+        found
+    }
+
     /// Takes over what a [blank](Self::blank) prover has met and lacks, on the same terms.
     pub fn take_over(&mut self, aside: &mut Self) {
         self.wanted.append(&mut aside.wanted);

@@ -65,8 +65,19 @@ impl Program {
         pattern: &Pattern,
         facts: &mut F,
     ) -> Result<Vec<Derivation>, F::Error> {
+        self.evaluate_without(me, pattern, &[], facts)
+    }
+
+    /// The same. It reads less if an `every` fails for want of one of some tuples that have `gone`.
+    pub fn evaluate_without<F: Facts>(
+        &self,
+        me: NodeId,
+        pattern: &Pattern,
+        gone: &[Tuple],
+        facts: &mut F,
+    ) -> Result<Vec<Derivation>, F::Error> {
         let reader = Reader::new(self, facts);
-        let candidates = self.candidates(me, pattern, &reader);
+        let candidates = self.candidates(me, pattern, gone, &reader);
         reader.finish(candidates)
     }
 
@@ -140,6 +151,7 @@ impl Program {
         &self,
         me: NodeId,
         pattern: &Pattern,
+        gone: &[Tuple],
         source: &impl Source,
     ) -> Vec<Derivation> {
         let mut candidates = Vec::new();
@@ -148,7 +160,7 @@ impl Program {
         };
         let mut scratch = Scratch::default();
         for rule in self.writers_of(pattern.space()) {
-            let mut solver = Solver::new(rule, me, source, &mut scratch);
+            let mut solver = Solver { gone, ..Solver::new(rule, me, source, &mut scratch) };
             let key = pattern.given().take(table.key_columns);
             let Some(bound) = rule.head.assume(key, rule.body.known, &mut solver.scratch.env)
             else {

@@ -199,7 +199,7 @@ impl Program {
         reader: &Reader<F>,
     ) -> Option<Obstacle> {
         let key = self.pattern_of_key(candidate.tuple.key())?;
-        let winner = self.candidates(me, &key, reader).into_iter().next()?;
+        let winner = self.candidates(me, &key, &[], reader).into_iter().next()?;
         if !pattern.matches(&winner.tuple) {
             return Some(Obstacle::Outranked { candidate, winner });
         }

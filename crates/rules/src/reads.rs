@@ -63,6 +63,14 @@ impl Program {
         rules.flat_map(|it| self.read_by(me, (&it.head, &it.body), keys, env)).collect()
     }
 
+    /// Whether a rule for some keys has the table of `read` after the `has` of an `every`.
+    pub fn needs_partners(&self, keys: &Pattern, read: &Pattern) -> bool {
+        let mut filters = self.writers_of(keys.space()).flat_map(|rule| &rule.body.filters);
+        filters.any(
+            |it| matches!(&it.check, Check::Every { has, .. } if has.atom.space == read.space()),
+        )
+    }
+
     /// All keys, at any node, from which some versions of the rules can carry a change to these. That
     /// includes `explain` rules.
     pub fn upstream(versions: &[&Self], keys: &Pattern) -> Vec<Pattern> {

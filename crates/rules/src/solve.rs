@@ -53,6 +53,8 @@ pub(crate) struct Solver<'a, S> {
     pub rule: &'a Rule,
     pub source: &'a S,
     pub scratch: &'a mut Scratch,
+    /// Tuples that have just gone. An `every` that needed one then fails without a pass over its group.
+    pub gone: &'a [Tuple],
 }
 
 /// How one branch of the search ended.
@@ -66,7 +68,7 @@ impl<'a, S: Source> Solver<'a, S> {
         scratch.env.start(me, &rule.body.constants);
         scratch.matched.clear();
         scratch.matched.resize(rule.body.atoms.len(), UNMATCHED);
-        Self { rule, source, scratch }
+        Self { rule, source, scratch, gone: &[] }
     }
 
     pub fn set_matched(&mut self, place: usize, position: Position) {
@@ -155,6 +157,12 @@ impl<'a, S: Source> Solver<'a, S> {
         mut room: usize,
         ended: &mut impl FnMut(&mut Self, Outcome<'_>),
     ) {
+        if let Some(step) = plan.first().filter(|_| !self.gone.is_empty())
+            && plan.iter().all(|it| it.probe().is_none())
+            && self.lacks_a_partner()
+        {
+            return ended(self, Outcome::Failed(step));
+        }
         for (done, step) in plan.iter().enumerate() {
             let probe = match step {
                 Step::Join(probe) => probe,
@@ -212,6 +220,28 @@ impl<'a, S: Source> Solver<'a, S> {
             true
         });
         (count, total)
+    }
+
+    /// With all plain atoms matched: whether an `every` has a row whose partner has gone, and that has no other.
+    fn lacks_a_partner(&mut self) -> bool {
+        let body = &self.rule.body;
+        let bound = body.atoms.iter().fold(body.known, |slots, atom| slots | atom.slots());
+        body.filters.iter().filter(|it| it.needs & !bound == 0).any(|filter| {
+            let Check::Every { rows, has } = &filter.check else { return false };
+            let partner = Probe::new(&has.atom, None, bound);
+            let rows = Probe::new(&rows.atom, None, bound | has.atom.slots());
+            self.gone.iter().filter(|it| it.space() == has.atom.space).any(|gone| {
+                let (height, mut lacks) = (self.scratch.env.height(), false);
+                if partner.unify(gone, &mut self.scratch.env) {
+                    self.each(&rows, |solver, _| {
+                        lacks = solver.first(has).is_none();
+                        !lacks
+                    });
+                }
+                self.scratch.env.cut(height);
+                lacks
+            })
+        })
     }
 
     /// The number of rows, if each has its partner.

@@ -10,6 +10,7 @@ mod outages;
 mod planted;
 mod programs;
 mod selections;
+mod sizes;
 mod standing;
 mod staying;
 mod tested;

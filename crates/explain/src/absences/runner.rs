@@ -5,6 +5,7 @@
 //! rules give *lags*, and is pinned.
 
 mod cells;
+mod changes;
 mod contents;
 mod cures;
 mod paths;
@@ -17,6 +18,7 @@ use inquest_rules::{Changed, Checkpoint, Model, Pattern, Pin, Program, Tuple};
 use itertools::Itertools;
 
 use self::cells::Cell;
+use self::changes::Changes;
 pub(super) use self::contents::Change;
 use self::cures::Testing;
 pub(super) use self::cures::{HeldBack, Lent, Remedy};
@@ -63,7 +65,7 @@ pub(super) struct Runner<'g, 'w> {
     as_logged: Option<Model<'w>>,
     /// Those of the last trial, and by node what they have changed.
     edits: Option<Vec<Edit>>,
-    changed: OnceCell<Vec<OnceCell<Vec<Changed>>>>,
+    changed: OnceCell<Vec<OnceCell<Changes>>>,
     /// The rules that all nodes are under in this trial, in place of their own.
     other_rules: Option<&'w Program>,
     /// See [`Self::settled`].
@@ -234,11 +236,17 @@ impl<'g, 'w> Runner<'g, 'w> {
 
     /// What was asked about, after the last trial.
     fn asked_now(&self) -> Vec<Tuple> {
+        self.asked_without(&[])
+    }
+
+    /// The same. It is quicker if that fails for want of some tuples that have `gone` at the asked node.
+    fn asked_without(&self, gone: &[Tuple]) -> Vec<Tuple> {
         let Cell { node, ref keys, .. } = self.cells[0];
         match self.staying() {
             None => self.model.select(node, keys).cloned().collect(),
             Some(_) => {
-                let candidates = self.candidates(true).into_iter().map(|it| it.tuple);
+                let candidates =
+                    self.evaluate(node, keys, true, gone).0.into_iter().map(|it| it.tuple);
                 candidates.dedup_by(|one, other| one.key() == other.key()).collect()
             }
         }
@@ -371,27 +379,28 @@ impl<'g, 'w> Runner<'g, 'w> {
         self.graph.spend(self.cells[0].node, work);
     }
 
-    /// What the last trial has changed at a node.
-    fn changes_at(&self, node: NodeId) -> &[Changed] {
-        let Some(changes) = self.changes().get(node.index()) else { return &[] };
-        changes.get_or_init(|| {
+    /// What the last trial has changed under some keys.
+    fn changes_at(&self, node: NodeId, keys: &Pattern) -> Vec<&Changed> {
+        let Some(changes) = self.changes().get(node.index()) else { return Vec::new() };
+        let changes = changes.get_or_init(|| {
             let compared =
                 self.as_logged.iter().flat_map(|old| old.slice().keys().map(move |it| (old, it)));
             let changes = compared.flat_map(|(old, keys)| {
                 Changed::between(node, old.select(node, keys), self.settled().select(node, keys))
             });
-            changes.collect()
-        })
+            Changes::new(changes.collect())
+        });
+        changes.under([keys])
     }
 
     /// By node. With a large fleet, each part is filled when it is first read.
-    fn changes(&self) -> &[OnceCell<Vec<Changed>>] {
+    fn changes(&self) -> &[OnceCell<Changes>] {
         self.changed.get_or_init(|| {
             let mut by_node = vec![OnceCell::new(); self.graph.cluster.roster().nodes.len()];
             let since = self.logged.filter(|_| self.as_logged.is_none());
             let changes = since.into_iter().flat_map(|it| self.model.changes_since(it));
             for (node, changes) in changes.into_group_map_by(|it| it.node) {
-                by_node[node.index()] = changes.into();
+                by_node[node.index()] = Changes::new(changes).into();
             }
             by_node
         })
@@ -404,8 +413,7 @@ impl<'g, 'w> Runner<'g, 'w> {
             return old.select(node, &keys).cloned().collect();
         }
         let mut rows = self.settled().select(node, &keys).cloned().collect_vec();
-        let changes = if is_trial { &[] } else { self.changes_at(node) };
-        let changes = changes.iter().filter(|it| keys.matches_key(it.key.key())).collect_vec();
+        let changes = if is_trial { Vec::new() } else { self.changes_at(node, &keys) };
         if !changes.is_empty() {
             let changed: HashSet<_> = changes.iter().map(|it| it.key.key()).collect();
             rows.retain(|row| !changed.contains(row.key()));

@@ -2,15 +2,19 @@
 
 use foldhash::HashSet;
 use inquest_lookups::{Holding, Task, WhyNotQuery};
-use inquest_proof::{Body, Id};
+use inquest_proof::{Body, Id, Prover};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::{Kind, Pattern};
 use inquest_sealed::answer::Outcome;
 use inquest_sealed::view::message_in;
+use itertools::Itertools;
 
 use super::Reason;
 use super::cures::{CureCost, Goal, Leaf, Way};
 use crate::graph::Graph;
+
+/// A chain of more choices than this, each allowed by the one before, is taken to go on for long.
+const SHORT_CHAIN: usize = 8;
 
 impl<'w> Graph<'w> {
     pub(crate) fn start_still(&mut self, node: NodeId, asked: &'w Pattern) -> Option<()> {
@@ -87,19 +91,27 @@ impl<'w> Graph<'w> {
     pub(super) fn with_grounds(&mut self, mut causes: Vec<Leaf>) -> Vec<Leaf> {
         let (mut done, mut outlived) = (0, HashSet::default());
         let holders: HashSet<_> = causes.iter().map(|it| it.2).collect();
+        let mut depth = 0;
         while done < causes.len() {
+            depth += 1;
+            let is_long = depth > SHORT_CHAIN && self.verifier.meter.is_large();
             let (first, first_way) = (self.vertices.len(), self.why_not.ways.len());
             // With a log that can still be had, other choices may turn out to be the causes.
             let (mut allowed, may_differ) = (Vec::new(), self.gaps.iter().any(|gap| gap.retry()));
-            for &(.., record) in &causes[done..] {
-                let Some((at, choice)) = self.standing_choice(record) else { continue };
-                match self.follow_grounds(at, &choice.keys_only()) {
-                    Some(true) => allowed.push((at, choice)),
-                    Some(false) => _ = outlived.insert(record),
-                    None => {}
+            Prover::in_bulk(self, is_long, |graph| {
+                if is_long && depth == SHORT_CHAIN + 1 {
+                    graph.ask_under_shown_choices();
                 }
-            }
-            self.expand_from(first);
+                for &(.., record) in &causes[done..] {
+                    let Some((at, choice)) = graph.standing_choice(record) else { continue };
+                    match graph.follow_grounds(at, &choice.keys_only()) {
+                        Some(true) => allowed.push((at, choice)),
+                        Some(false) => _ = outlived.insert(record),
+                        None => {}
+                    }
+                }
+                graph.expand_from(first);
+            });
             if may_differ {
                 self.note_tentative(first);
             }
@@ -109,13 +121,22 @@ impl<'w> Graph<'w> {
             let ways = ways.filter(|way| way.goal.vertex().is_some_and(is_standing));
             let grounds = ways.flat_map(|it| &it.leaves).map(|&(reason, at)| (reason, None, at));
             let mut grounds = grounds.collect();
-            self.drop_idle_grounds(&allowed, &mut grounds);
+            self.drop_idle_grounds(&allowed, &mut grounds, is_long);
             causes.extend(grounds);
         }
         let grounds = causes.iter().map(|it| it.2).filter(|it| !holders.contains(it));
         self.why_not.tests.left_out.extend(grounds);
         causes.sort_by_key(|(.., at)| !outlived.contains(at));
         causes
+    }
+
+    /// The trail of a choice shows those before it, so all of a long chain can be asked for at once.
+    fn ask_under_shown_choices(&mut self) {
+        let choices =
+            (0..self.vertices.len()).filter_map(|at| self.step_at(at).and(self.given_keys(at)));
+        for (node, key) in choices.filter(|it| self.is_choice_table(&it.1)).collect_vec() {
+            self.find(node, &Task::Query(WhyNotQuery::under(key).into()));
+        }
     }
 
     /// For the record of a standing choice, the vertex of its staying, and the choice.

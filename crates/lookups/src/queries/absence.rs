@@ -271,11 +271,12 @@ impl Absence {
 
     pub(super) fn follow_ups(
         &self,
-        node: NodeId,
+        view: &View,
         pattern: &Pattern,
         scope: &Scope,
         stood: Option<Time>,
     ) -> Vec<(NodeId, LogQuery)> {
+        let (node, names) = (view.node(), view.cluster.latest_program());
         if !self.ever_absent {
             return Vec::new();
         }
@@ -292,6 +293,11 @@ impl Absence {
             own.extend(self.missing.difference(&self.spare).map(absence));
             let is_new = |it: &&Pattern| !self.missing.contains(it) && !self.spare.contains(it);
             own.extend(self.lacking().filter(is_new).map(absence));
+            let is_refused =
+                |it: &Tuple| self.ways.iter().any(|way| way.refused.as_ref() == Some(it));
+            let relied_on = self.relied_on.values().filter(|it| !is_refused(it));
+            let relied_on = relied_on.filter_map(|it| names.pattern_of_key(it.key()));
+            own.extend(relied_on.map(|it| LogQuery::interval(&it, scope.to, scope.to)));
             for hindrance in self.ways.iter().flat_map(|way| &way.hindrances) {
                 let keys = match hindrance {
                     LoggedObstacle::Outranked(contest) => &contest.winner,

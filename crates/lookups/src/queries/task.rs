@@ -91,12 +91,13 @@ impl Frame {
         exits
     }
 
-    /// For a state that `why` follows upstream, a task for a belief that it rests on. A liar's records
+    /// For a state that `why` or `why-not` follows upstream, a task for a belief that it rests on. A liar's records
     /// may not cite that.
     fn way_upstream(&self, task: &Task, found: &Found) -> Option<Task> {
         match found.as_deref() {
             Ok(Finding::Replay(replay))
-                if self.follow == Follow::Standing && self.is_last_state(task) =>
+                if matches!(self.follow, Follow::Standing | Follow::Conditions)
+                    && self.is_last_state(task) =>
             {
                 let relied = replay.beliefs.iter().find_map(|it| it.relied_on)?;
                 Some(Task::Query(TrailQuery::Standing(relied).into()))
@@ -375,10 +376,10 @@ impl Finding {
             },
             Self::Absence(absence) => match task {
                 Task::Query(LogQuery::Absence(keys)) => {
-                    absence.follow_ups(node, keys, &frame.scope, None)
+                    absence.follow_ups(view, keys, &frame.scope, None)
                 }
                 Task::Query(LogQuery::Lacking(keys, stood)) => {
-                    absence.follow_ups(node, keys, &frame.scope.as_span(), Some(*stood))
+                    absence.follow_ups(view, keys, &frame.scope.as_span(), Some(*stood))
                 }
                 _ => Vec::new(),
             },

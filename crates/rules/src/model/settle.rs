@@ -28,13 +28,13 @@ pub(super) struct Mark {
     news: News,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 enum News {
     Gained,
     /// One of its derivations has gone.
     Lost,
-    /// The tuple is a key alone, whose candidates have to be worked out again.
-    Unknown,
+    /// The tuple is a key alone, whose candidates have to be worked out again. A group may have lost this row.
+    Unknown(Option<Box<Tuple>>),
 }
 
 /// A value that waits for its turn. No candidate for its key is better.
@@ -189,9 +189,11 @@ impl Model<'_> {
                     let mut key = Tuple::EMPTY;
                     rule.head.project(rule.head.key_mask(), &solver.scratch.env, key.bytes_mut());
                     key.end_key();
-                    mark(key, News::Unknown);
+                    let has_gone =
+                        reader.role == Role::Gathered && news == News::Lost && other.is_none();
+                    mark(key, News::Unknown(has_gone.then(|| Box::new(seed.clone()))));
                 } else {
-                    solver.solve(&reader.plan, |solver| mark(solver.head(), news));
+                    solver.solve(&reader.plan, |solver| mark(solver.head(), news.clone()));
                 }
             }
         }
@@ -262,6 +264,7 @@ impl Model<'_> {
         let known = offer.map(|it| &it.tuple).or(held);
         let was_doubted = offer.is_some_and(|it| it.is_doubted);
         let (mut best, mut is_doubted, mut is_unknown) = (known, was_doubted, false);
+        let mut gone = Vec::new();
         for Mark { tuple, news } in marks {
             match news {
                 News::Gained
@@ -272,13 +275,16 @@ impl Model<'_> {
                 }
                 News::Gained => {}
                 News::Lost => is_doubted |= best == Some(tuple),
-                News::Unknown => is_unknown = true,
+                News::Unknown(row) => {
+                    is_unknown = true;
+                    gone.extend(row.as_deref().cloned());
+                }
             }
         }
         // Nothing rests on an offer, so a doubt about one can wait for its turn.
         let best = if is_unknown || is_doubted && (held.is_some() || !is_ranked) {
             is_doubted = false;
-            self.best(node, key)
+            self.best(node, key, &gone)
         } else if (best, is_doubted) == (known, was_doubted) {
             return;
         } else {
@@ -331,7 +337,7 @@ impl Model<'_> {
         if entry.get().rank == rank {
             let ((_, key), offer) = entry.remove_entry();
             if offer.is_doubted {
-                self.nodes[node].marks.push(Mark { tuple: key, news: News::Unknown });
+                self.nodes[node].marks.push(Mark { tuple: key, news: News::Unknown(None) });
                 self.make_due(node);
             } else {
                 self.set(node, offer.tuple, true);
@@ -340,9 +346,9 @@ impl Model<'_> {
     }
 
     /// What a node's rules give for a key, from all its candidates.
-    fn best(&mut self, node: NodeId, key: &Tuple) -> Option<Tuple> {
+    fn best(&mut self, node: NodeId, key: &Tuple, gone: &[Tuple]) -> Option<Tuple> {
         let program = self.slice.versions[self.nodes[node].version?].program;
         let (table, source) = (program.table(key.table())?, At(&self.tables, node));
-        source.best(table, program.writers_of(key.space()), key, &mut self.scratch)
+        source.best(table, program.writers_of(key.space()), (key, gone), &mut self.scratch)
     }
 }

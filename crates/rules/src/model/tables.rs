@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::cmp::Ordering;
 use std::collections::{BTreeSet, btree_set};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use inquest_roster::NodeId;
@@ -10,11 +11,15 @@ use inquest_roster::short::{copy, order, same};
 
 use super::Slice;
 use super::chunked::Chunked;
+use super::index::{Group, Indexes};
 use crate::expr::Env;
 use crate::plan::Probe;
 use crate::rule::Rule;
 use crate::solve::{Row, Rows, Scratch, Solver, Source};
 use crate::{Table, Tuple};
+
+/// A table with more rows than this is not passed over in search of a few.
+const FEW_ROWS: usize = 64;
 
 /// By the place of a space. Clones of a model share it until one of them writes.
 pub(super) type NodeRows = Arc<[BTreeSet<ByKey>]>;
@@ -22,6 +27,7 @@ pub(super) type NodeRows = Arc<[BTreeSet<ByKey>]>;
 #[derive(Clone)]
 pub(super) struct Tables {
     pub nodes: Chunked<NodeRows>,
+    indexes: Indexes,
     /// By space. Place 0 stays empty, for spaces outside the slice.
     places: [u8; 256],
     /// How many more lookups and rows may be read. At zero, the rules are given no more rows.
@@ -40,6 +46,8 @@ enum Found<'a> {
     One(Option<&'a Tuple>),
     /// Those that start with the bytes of this key.
     From(btree_set::Range<'a, ByKey>, ByKey),
+    /// Those of a group, after the one that was given last.
+    Within(&'a BTreeSet<ByKey>, Group, Option<&'a ByKey>),
 }
 
 /// With the first bytes of its key after the space, which mostly decide the order.
@@ -54,7 +62,12 @@ impl Tables {
             places[usize::from(space)] = last;
         }
         let empty = NodeRows::from(vec![BTreeSet::new(); usize::from(last) + 1]);
-        Self { nodes: Chunked::new(&empty, nodes), places, work_left: Cell::new(0) }
+        let (nodes, indexes) = (Chunked::new(&empty, nodes), Indexes::default());
+        Self { nodes, indexes, places, work_left: Cell::new(0) }
+    }
+
+    pub fn restore(&mut self, nodes: Chunked<NodeRows>) {
+        (self.nodes, self.indexes) = (nodes, Indexes::default());
     }
 
     #[inline]
@@ -88,6 +101,7 @@ impl Tables {
     pub fn set(&mut self, node: NodeId, tuple: Tuple, is_present: bool) -> Option<Tuple> {
         let place = usize::from(self.places[usize::from(tuple.space())]);
         let (rows, row) = (&mut Arc::make_mut(&mut self.nodes[node])[place], ByKey::new(tuple));
+        self.indexes.set(node, &row, is_present);
         if is_present { rows.replace(row) } else { rows.take(&row) }.map(|row| row.0)
     }
 
@@ -108,12 +122,12 @@ impl At<'_> {
         &self,
         table: &Table,
         rules: impl Iterator<Item = &'r Rule>,
-        key: &Tuple,
+        (key, gone): (&Tuple, &[Tuple]),
         scratch: &mut Scratch,
     ) -> Option<Tuple> {
         let (columns, mut best) = (&key.key()[1..], None);
         for rule in rules {
-            let mut solver = Solver::new(rule, self.1, self, scratch);
+            let mut solver = Solver { gone, ..Solver::new(rule, self.1, self, scratch) };
             if rule.head.assume_bytes(columns, rule.body.known, &mut solver.scratch.env).is_some() {
                 solver.solve(&rule.by_key, |it| _ = table.keep_better(&mut best, it.head()));
             }
@@ -138,6 +152,10 @@ impl Source for At<'_> {
         let rows = tables.rows(node, probe.atom.space).filter(|rows| !rows.is_empty());
         let found = rows.map_or(Found::One(None), |rows| {
             let leading = ((1 << probe.given.trailing_ones()) - 1) & probe.atom.key_mask();
+            if rows.len() > FEW_ROWS && leading != probe.given & probe.atom.key_mask() {
+                let group = tables.indexes.group((node, rows), probe, env);
+                return group.map_or(Found::One(None), |it| Found::Within(rows, it, None));
+            }
             let mut first = Tuple::EMPTY;
             probe.atom.project(leading, env, first.bytes_mut());
             first.end_key();
@@ -169,11 +187,20 @@ impl<'a> Iterator for Found<'a> {
             Self::From(rows, ByKey(first, _)) => rows.next().map(|row| &row.0).filter(|row| {
                 row.key().get(..first.key().len()).is_some_and(|start| same(start, first.key()))
             }),
+            Self::Within(rows, group, last) => {
+                let next = group.range((last.map_or(Unbounded, Excluded), Unbounded)).next()?;
+                *last = rows.get(next);
+                last.map(ByKey::tuple)
+            }
         }
     }
 }
 
 impl ByKey {
+    pub fn tuple(&self) -> &Tuple {
+        &self.0
+    }
+
     #[inline]
     fn new(tuple: Tuple) -> Self {
         let columns = tuple.key().get(1..).unwrap_or_default();

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Instant;
 
 use inquest_roster::NodeId;
-use inquest_rules::{Kind, Model, Pattern, Pin, Program, ROUTING, Slice, Tuple, Unsettled, Value};
+use inquest_rules::{
+    Kind, Model, Pattern, Pin, Program, ROUTING, STANDARD, Slice, Tuple, Unsettled, Value,
+};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -462,4 +464,31 @@ fn the_rows_that_are_read_for_candidates_count_as_work() {
     assert_eq!(model.candidates(NodeId(0), &send, &mut left).unwrap().len(), 1);
     assert!(left <= 9_000, "{left}");
     assert_eq!(model.candidates(NodeId(0), &send, &mut 500), Err(Unsettled));
+}
+
+/// Each output is read by a key that does not begin with it, and is one of many that an `every` needs.
+#[test]
+fn one_input_of_a_wide_task_goes_at_a_cost_that_does_not_grow_with_the_others() {
+    let [narrow, wide] = [100, 400].map(|width| {
+        let mut network = Network::new(STANDARD, 1);
+        let program = network.program.clone();
+        let mut model = Model::new(Slice::new(&[&program], &all_keys(&program)), 1);
+        let task = |name: &str| [format!("task(j, {name})"), format!("place(j, {name}, r-0, 1)")];
+        let maps = (0..width).flat_map(|it| {
+            let own = [format!("needs(j, sum, t{it})"), format!("finish(j, t{it}, 1)")];
+            task(&format!("t{it}")).into_iter().chain(own)
+        });
+        for text in task("sum").into_iter().chain(maps) {
+            write(&mut model, &mut network, 0, &text, true);
+        }
+        settle(&mut model);
+        let [lost, _] = [false, true].map(|is_present| {
+            write(&mut model, &mut network, 0, "finish(j, t50, 1)", is_present);
+            let work = settle(&mut model);
+            assert_same(&model, &network, "after one output");
+            work
+        });
+        lost
+    });
+    assert_eq!(narrow, wide);
 }

@@ -505,7 +505,8 @@ impl<'a> Replayer<'a> {
         let mut misnamed = Vec::new();
         let wrong = {
             let logged = followed.timeline.live(keys).map(|it| (it.position, event(it)));
-            let winners = candidates.iter().dedup_by(|a, b| a.tuple.key() == b.tuple.key());
+            let firsts = candidates.iter().take(if keys.is_exact() { 1 } else { usize::MAX });
+            let winners = firsts.dedup_by(|a, b| a.tuple.key() == b.tuple.key());
             let pairs = logged.merge_join_by(winners, |(_, a), b| a.tuple.key().cmp(b.tuple.key()));
             let wrong = pairs.filter_map(|pair| match pair {
                 EitherOrBoth::Both((position, logged), owed)

@@ -8,6 +8,7 @@ use inquest_log::{Key, Log, Read, Record};
 use inquest_roster::Position;
 use inquest_rules::{Cause, Event, Pattern};
 use itertools::{EitherOrBoth, Itertools};
+use smallvec::SmallVec;
 
 pub(crate) use self::listing::Listings;
 use self::listing::{Entry, Listing};
@@ -30,6 +31,8 @@ pub(super) struct Timeline {
     next: usize,
     /// What stands now, in key order.
     live: Vec<usize>,
+    /// For each of the changes that were applied last, the record that it ended.
+    ended: SmallVec<[Option<Position>; 2]>,
     /// A claim against an index entry that points at another key's record, or against a record that
     /// misstates what it replaces.
     pub flaw: Option<Claim>,
@@ -40,16 +43,7 @@ pub(super) struct Timeline {
 impl Timeline {
     pub fn read(view: &View, keys: Pattern, span: &Range<Position>) -> Read<Self> {
         if span.end == 0 {
-            let (records, live) = Default::default();
-            return Ok(Self {
-                keys,
-                records,
-                initial: 0,
-                next: 0,
-                live,
-                flaw: None,
-                idle_retraction: None,
-            });
+            return Ok(Self::new(keys, Vec::new(), 0, None));
         }
         let listing = Listing::covering(view, &keys, span)?;
         let standing = listing.standing(view, &keys, span.start)?;
@@ -71,8 +65,12 @@ impl Timeline {
         standing.into_iter().try_for_each(|entry| keep(&mut records, entry, span.start))?;
         let initial = records.len();
         changes.iter().try_for_each(|it| keep(&mut records, it, it.version.position + 1))?;
-        let live = (0..initial).collect();
-        Ok(Self { keys, records, initial, next: initial, live, flaw, idle_retraction: None })
+        Ok(Self::new(keys, records, initial, flaw))
+    }
+
+    fn new(keys: Pattern, records: Vec<Record>, initial: usize, flaw: Option<Claim>) -> Self {
+        let (live, ended) = ((0..initial).collect(), SmallVec::new());
+        Self { keys, records, initial, next: initial, live, ended, flaw, idle_retraction: None }
     }
 
     pub fn initial(&self) -> &[Record] {
@@ -90,9 +88,11 @@ impl Timeline {
     /// Applies the changes up to the end of a step, and says where they are among the records.
     pub fn advance(&mut self, step: Position) -> Range<usize> {
         let first = self.next;
+        self.ended.clear();
         while let Some(change) = self.records.get(self.next).filter(|it| it.step <= step) {
             let place = self.place_of(event(change).tuple.key());
             let stood = place.ok().map(|at| self.records[self.live[at]].position);
+            self.ended.push(stood);
             let is_misreplaced = match event(change).cause {
                 Cause::Rule { replaces, .. } => replaces != stood,
                 Cause::Reset { .. } => stood.is_none(),
@@ -115,6 +115,14 @@ impl Timeline {
 
     pub fn record(&self, at: usize) -> &Record {
         &self.records[at]
+    }
+
+    /// For one of the changes that were applied last, the record that it ended. None unless its key is as it left it.
+    pub fn ended_by(&self, at: usize) -> Option<Option<Position>> {
+        let change = event(&self.records[at]);
+        let standing = self.place_of(change.tuple.key()).ok().map(|it| self.live[it]);
+        let place = self.ended.len().checked_sub(self.next - at)?;
+        (standing == change.present.then_some(at)).then(|| self.ended[place])
     }
 
     /// What stands now under `keys`, which lie within this timeline's.

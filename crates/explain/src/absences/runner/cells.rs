@@ -286,9 +286,7 @@ impl<'g, 'w> Runner<'g, 'w> {
                 self.by_node.get(&node).into_iter().flatten().filter(|&&at| self.is_derived(at));
             for &at in own {
                 let reads = self.cells[at].reads.iter().map(|&it| &self.cells[it].keys);
-                let read = changes
-                    .iter()
-                    .filter(|it| reads.clone().any(|keys| keys.matches_key(it.key.key())));
+                let read = changes.under(reads).into_iter();
                 let read = read.map(|it| (it.key.clone(), it.after.clone())).collect_vec();
                 touched.extend((!read.is_empty()).then_some((at, read)));
             }

@@ -62,7 +62,8 @@ impl<'w> Runner<'_, 'w> {
 
     /// Whether the last trial has changed a tuple's key.
     pub fn is_changed(&self, node: NodeId, tuple: &Tuple) -> bool {
-        self.changes_at(node).iter().any(|it| it.key.key() == tuple.key())
+        let key = self.graph.cluster.latest_program().pattern_of_key(tuple.key());
+        key.is_some_and(|key| !self.changes_at(node, &key).is_empty())
     }
 
     /// For beliefs, the nodes that could send them.

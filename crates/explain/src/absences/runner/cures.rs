@@ -208,7 +208,10 @@ impl<'g, 'w> Runner<'g, 'w> {
             let mut is_forbidden = |it: &&Edit| {
                 it.to.iter().any(|to| self.model.allows(it.node, to, &mut work_left) == Ok(false))
             };
-            if !self.asked_now().iter().any(|it| asked.matches(it))
+            let changes = self.staying().into_iter().flat_map(|_| self.model.changes_since(whole));
+            let gone = changes.filter(|it| it.node == self.node() && it.after.is_none());
+            let gone = gone.filter_map(|it| it.before).collect_vec();
+            if !self.asked_without(&gone).iter().any(|it| asked.matches(it))
                 || choices.iter().rev().any(&mut is_forbidden)
             {
                 needed.push(remedy.clone());

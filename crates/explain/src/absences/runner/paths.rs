@@ -44,7 +44,7 @@ impl Facts for Numbered<'_, '_, '_> {
 impl Runner<'_, '_> {
     /// The candidates for what was asked about, best first: as it is, or after the last trial.
     pub fn candidates(&self, is_trial: bool) -> Vec<Candidate> {
-        self.evaluate(self.cells[0].node, &self.cells[0].keys, is_trial).0
+        self.evaluate(self.cells[0].node, &self.cells[0].keys, is_trial, &[]).0
     }
 
     /// The inputs and choices that some of the asked tuples rest on after the last trial. Each comes as
@@ -139,8 +139,7 @@ impl Runner<'_, '_> {
                         .filter_map(|it| self.difference(it))
                         .collect();
                 }
-                let changes = self.changes_at(below).iter();
-                for change in changes.filter(|it| keys.matches_key(it.key.key())) {
+                for change in self.changes_at(below, &keys) {
                     let Some(key) = names.pattern_of_key(change.key.key()) else { continue };
                     let is_detour = below == node && !support.contains(&change.key);
                     queue.push(Reverse((detours + usize::from(is_detour), steps.len())));
@@ -156,12 +155,11 @@ impl Runner<'_, '_> {
     fn reads_of(&self, node: NodeId, keys: &Pattern) -> (Vec<(NodeId, Pattern)>, HashSet<Tuple>) {
         let (mut read, mut support) = (Vec::new(), HashSet::default());
         if keys.is_message() && !keys.is_outgoing() {
-            let changes = self.changes_at(node).iter().filter(|it| keys.matches_key(it.key.key()));
-            let peers = changes.map(|it| it.key.peer());
+            let peers = self.changes_at(node, keys).into_iter().map(|it| it.key.peer());
             read.extend(peers.map(|peer| (peer, keys.with_peer(peer).mirrored(node))));
         }
         for is_trial in [true, false] {
-            let (candidates, patterns) = self.evaluate(node, keys, is_trial);
+            let (candidates, patterns) = self.evaluate(node, keys, is_trial, &[]);
             let winners =
                 candidates.into_iter().dedup_by(|it, next| it.tuple.key() == next.tuple.key());
             support.extend(winners.flat_map(|it| it.support));
@@ -197,24 +195,25 @@ impl Runner<'_, '_> {
                 return Vec::from_iter(self.model.rules(peer).map(|_| (peer, key.mirrored(node))));
             }
             let winner =
-                || Some(self.evaluate(node, &keys, is_trial).0.into_iter().next()?.support);
+                || Some(self.evaluate(node, &keys, is_trial, &[]).0.into_iter().next()?.support);
             let support = known.remove(&(node, key.clone())).or_else(winner);
             support.into_iter().flatten().map(|key| (node, key)).collect()
         })
     }
 
     /// The candidates for some keys, and what the rules have read for them.
-    fn evaluate(
+    pub(super) fn evaluate(
         &self,
         node: NodeId,
         keys: &Pattern,
         is_trial: bool,
+        gone: &[Tuple],
     ) -> (Vec<Candidate>, Vec<Pattern>) {
         let Some(program) = self.model.rules(node) else { return Default::default() };
         let mut facts = self.reading_at(node, is_trial);
         facts.staying =
             self.staying().filter(|_| (node, keys) == (self.node(), &self.cells[0].keys));
-        let Ok(derivations) = program.evaluate(node, keys, &mut facts);
+        let Ok(derivations) = program.evaluate_without(node, keys, gone, &mut facts);
         let candidate = |it: Derivation| Candidate {
             support: it.support.iter().map(|&at| facts.rows[at as usize].key_only()).collect(),
             tuple: it.tuple,

@@ -208,8 +208,15 @@ impl<'w> Graph<'w> {
                     .edits
                     .extend(change.1.now.iter().flat_map(|now| values.instead_of(change.0, now)));
             }
-            let effects = suspect.edits.iter().filter_map(|edit| end.effect_of(edit));
-            let (effect, path) = effects.min_by_key(|it| it.0).filter(|it| it.0 <= weakest)?;
+            let mut best = None::<(Effect, Vec<Difference>)>;
+            for edit in &suspect.edits {
+                let is_best =
+                    |it: &Effect| *it <= weakest && best.as_ref().is_none_or(|best| *it < best.0);
+                if let Some(effect) = end.effect_of(edit).filter(is_best) {
+                    best = Some((effect, end.runner.path_from(edit)));
+                }
+            }
+            let (effect, path) = best?;
             let is_remote = effect == Effect::Preempts && change.0 != node;
             Some((
                 (effect, is_remote || is_loop && !is_change),
@@ -223,9 +230,7 @@ impl<'w> Graph<'w> {
                 let edit = values
                     .new_members(*node, keys, standing.len())
                     .find(|it| !standing.contains(&(*node, it.key.clone())));
-                let edit = edit.filter(|it| {
-                    is_root || end.effect_of(it).is_some_and(|it| it.0 == Effect::Lifts)
-                });
+                let edit = edit.filter(|it| is_root || end.effect_of(it) == Some(Effect::Lifts));
                 suspects.extend(
                     edit.and_then(|it| end.raised_by(&program.pattern_of_key(it.key.key())?, it)),
                 );
@@ -264,8 +269,7 @@ impl<'w> Graph<'w> {
 }
 
 impl<'w> DeadEnd<'_, 'w> {
-    /// With the way that it takes.
-    fn effect_of(&mut self, edit: &Edit) -> Option<(Effect, Vec<Difference>)> {
+    fn effect_of(&mut self, edit: &Edit) -> Option<Effect> {
         let after = self.after(edit)?;
         let is_meant = |lack: &Lack| match lack {
             Lack::Tuple(pattern) => self.awaited.contains(pattern),
@@ -289,7 +293,7 @@ impl<'w> DeadEnd<'_, 'w> {
         } else {
             return None;
         };
-        Some((effect, self.runner.path_from(edit)))
+        Some(effect)
     }
 
     /// A suspect for a new tuple, if it raises a count that is too low.

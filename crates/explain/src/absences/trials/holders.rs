@@ -4,7 +4,8 @@
 mod cuts;
 
 use foldhash::{HashMap, HashSet};
-use inquest_proof::Id;
+use inquest_lookups::{Task, WhyNotQuery};
+use inquest_proof::{Id, Prover};
 use inquest_rules::{Pattern, Tuple, Type};
 use itertools::Itertools;
 
@@ -109,12 +110,18 @@ impl Graph<'_> {
         &mut self,
         choices: &[(usize, Pattern)],
         grounds: &mut Vec<Leaf>,
+        is_long_chain: bool,
     ) {
         if grounds.is_empty() {
             return;
         } else if choices.len() + grounds.len() > MAX_HOLDERS {
             self.trails.limits.insert(UNWEIGHED.to_owned());
             return;
+        } else if is_long_chain {
+            Prover::in_bulk(self, true, |it| it.ask_for_grounds(choices));
+            if !self.wanted.is_empty() {
+                return;
+            }
         }
         let (mut idle, mut tried, unsearched) =
             (grounds.clone(), HashSet::default(), self.unsearched);
@@ -151,6 +158,17 @@ impl Graph<'_> {
         }
         self.unsearched = unsearched;
         grounds.retain(|it| !(idle.contains(it) && tried.contains(&it.2)));
+    }
+
+    /// Asks for what the trials of some choices will start from, and so for all that this leads to.
+    fn ask_for_grounds(&mut self, choices: &[(usize, Pattern)]) {
+        for (at, choice) in choices {
+            let (node, key) = (self.vertices[*at].id.node(), choice.keys_only());
+            let read = self.rules.read_for(node, &key).into_iter().filter(Pattern::is_exact);
+            for keys in read.chain([key]) {
+                self.find(node, &Task::Query(WhyNotQuery::LinkedPremises(Box::new(keys)).into()));
+            }
+        }
     }
 }
 

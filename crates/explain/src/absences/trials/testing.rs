@@ -94,7 +94,7 @@ impl<'w> Graph<'w> {
         if !is_last_try && self.floods() {
             self.ask_for_beliefs(root);
         } else if !is_last_try {
-            self.ask_for_premises(root);
+            Prover::in_bulk(self, true, |it| it.ask_for_premises(root));
         }
         is_last_try.then_some(())?;
         let causes = self.causes_to_test();
@@ -237,7 +237,10 @@ impl Tester<'_, '_> {
             self.describe(&cure, shows, flaw)
         });
         let cures = cures.collect();
-        self.graph().wanted.is_empty().then_some(())?;
+        if !self.graph().wanted.is_empty() {
+            self.ask_for_histories();
+            return None;
+        }
         let unread = self.graph().gaps[gaps..].iter().map(|it| it.node).unique();
         let (given_up, heard): (Vec<_>, Vec<_>) = unread.partition(|&it| self.is_cut_off(it));
         // Where the search alone cannot be trusted, causes of which none has passed establish nothing.
@@ -250,6 +253,18 @@ impl Tester<'_, '_> {
             is_whole: is_whole && heard.is_empty(),
             given_up,
         })
+    }
+
+    /// In a try that is lost: asks for the earlier values of all causes that are left, or each would cost another.
+    fn ask_for_histories(&mut self) {
+        let left =
+            self.causes.iter().filter(|it| !it.has_passed).filter_map(|it| match &it.thing {
+                Thing::Given((node, key)) if key.is_exact() => Some((*node, key.keys_only())),
+                _ => None,
+            });
+        for (node, key) in left.collect_vec() {
+            self.graph_mut().find(node, &Task::Query(WhyNotQuery::Premises(Box::new(key)).into()));
+        }
     }
 
     fn seek_cures(&mut self) -> Result<(), Stop> {

@@ -51,7 +51,7 @@ pub enum WhyNotQuery {
     Severed(NodeId),
     /// Whether the node was paused or down at the end of the window.
     Standstill,
-    /// As `Premises`, without the senders whose links were down. No sender is read ahead.
+    /// As `Premises`, without the senders whose links were down. In a loop, no sender is read ahead.
     LinkedPremises(Box<Pattern>),
     /// As `Premises`, as far as an excluded node's log goes. No sender is read ahead.
     LeftPremises(Box<Pattern>, Time),
@@ -214,6 +214,14 @@ impl WhyNotFinding {
             }
             Self::LinkedPremises(Premises::Derived(read)) => {
                 each(read, &WhyNotQuery::LinkedPremises)
+            }
+            Self::LinkedPremises(premises @ Premises::Believed { .. }) => {
+                let WhyNotQuery::LinkedPremises(keys) = query else { return Vec::new() };
+                let is_loop = view.cluster.latest_program().is_recursive(keys.table());
+                let sends = premises.likely_next(view, keys).into_iter().filter(|_| !is_loop);
+                let query =
+                    |(node, keys)| (node, WhyNotQuery::LinkedPremises(Box::new(keys)).into());
+                return sends.map(query).collect();
             }
             Self::LeftPremises(Premises::Derived(read), end) => {
                 each(read, &|keys| WhyNotQuery::LeftPremises(keys, *end))

@@ -133,7 +133,9 @@ impl Premises {
             Self::Derived(_) => program.read_for(node, keys),
             _ => Vec::new(),
         };
-        let is_local = |it: &Pattern| it.is_exact() && !it.is_message();
+        // An `every` stops at the first partner that it lacks, so each trial would come to just one more.
+        let is_few = |it: &Pattern| it.is_exact() || program.needs_partners(keys, it);
+        let is_local = |it: &Pattern| is_few(it) && !it.is_message();
         next.extend(further.into_iter().filter(is_local).map(|it| (node, it)));
         next
     }

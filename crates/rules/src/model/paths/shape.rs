@@ -144,7 +144,7 @@ impl<'p> Shape<'p> {
 
     /// The best value that a node has with no message.
     pub fn own(&self, at: &At, scratch: &mut Scratch) -> Option<Tuple> {
-        at.best(self.table, self.sources.iter().copied(), &self.key, scratch)
+        at.best(self.table, self.sources.iter().copied(), (&self.key, &[]), scratch)
     }
 
     /// What a node with this `value` sends to a peer.

@@ -1,7 +1,7 @@
 //! Keeps a key's candidates up to date, change by change.
 //!
 //! In a hunt, a hub hears hundreds of offers for one key. To run its rules on all of its peers after each would
-//! take most of the question's time.
+//! take most of the question's time. So would going through a whole queue each time its head is taken.
 
 use inquest_roster::Position;
 use inquest_rules::{Derivation, Facts, Pattern, Tuple};
@@ -10,6 +10,8 @@ use super::{Reader, Replayer, event};
 
 /// With fewer candidates, it is as quick to work them out again.
 const FEW_CANDIDATES: usize = 3;
+/// To pass over so many candidates counts as one lookup.
+const CANDIDATES_PER_WORK: usize = 64;
 
 /// The timelines that a replay follows already. Which it follows must not depend on this shortcut.
 struct Known<'r, 'a>(&'r mut Replayer<'a>);
@@ -26,13 +28,9 @@ impl Replayer<'_> {
         let candidates = self.followed[*own].candidates.take()?;
         let timeline = &self.followed[changed].timeline;
         let is_worth_it = candidates.len() >= FEW_CANDIDATES && self.result.reads.is_none();
-        // One key's records each end the one before. Only the last of a step stands after it.
-        let change = timeline.record(at);
-        let is_last = timeline.live(&timeline.keys).all(|it| it.position == change.position);
-        let stands = timeline.live(&timeline.keys).next().is_some() == event(change).present;
-        (is_worth_it && timeline.keys.is_exact() && is_last && stands).then_some(())?;
-        let ended = at.checked_sub(1).map(|before| timeline.record(before).position);
+        let (change, ended) = (timeline.record(at), is_worth_it.then(|| timeline.ended_by(at))??);
         let (event, position) = (event(change).clone(), change.position);
+        self.spend(candidates.len() / CANDIDATES_PER_WORK).ok()?;
         let outer = self.reader.replace(Reader::of_timeline(*own));
         let (program, node) = (self.program, self.view.node());
         let amended =

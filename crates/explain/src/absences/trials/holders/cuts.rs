@@ -192,7 +192,7 @@ impl Holders<'_, '_> {
         if is_cut {
             self.suggest(holders);
         }
-        for &holder in holders.iter().filter(|_| is_cut) {
+        for &holder in holders.iter().filter(|_| is_cut && !self.needs_grounds) {
             if !self.supports.iter().flatten().contains(&holder) {
                 self.found[holder].1 = self.runner.path_from(&self.found[holder].0);
             }

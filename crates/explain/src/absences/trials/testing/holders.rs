@@ -15,6 +15,9 @@ const FIRST_CURES: usize = 8;
 impl Tester<'_, '_> {
     /// Tries the way that the tuple takes, and each that it takes when one of the first cures lacks an edit.
     pub(super) fn try_supports(&mut self) -> Result<(), Stop> {
+        if !self.is_staying() {
+            return Ok(());
+        }
         self.try_support_without(Vec::new())?;
         for at in 0..FIRST_CURES {
             let cure = self
@@ -31,7 +34,7 @@ impl Tester<'_, '_> {
     }
 
     fn try_support_without(&mut self, gone: Vec<Remedy>) -> Result<(), Stop> {
-        if !self.is_staying() || self.causes.iter().all(|it| it.has_passed) {
+        if self.causes.iter().all(|it| it.has_passed) {
             return Ok(());
         }
         let (matches, _) = self.matches_after(&gone)?;
