@@ -7,7 +7,10 @@ mod unnoticed;
 use std::cmp::Reverse;
 
 use inquest_log::Record;
-use inquest_lookups::{Overdue, Pace, RACE_MS, TrailFinding, TrailQuery};
+use inquest_lookups::{
+    Overdue, Pace, Premises, QUIET_MS, RACE_MS, TrailFinding, TrailQuery, WhyNotFinding,
+    WhyNotQuery,
+};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Cause, Tuple};
 use inquest_sealed::Follow;
@@ -63,16 +66,36 @@ impl<'w> Graph<'w> {
                         && (own != key || self.place_of(at) < self.place_of(it.cause))
                 })
             };
-            let is_renewal = lapses.clone().all(|it| it.cause != at) && lapses.clone().any(is_like);
+            let leases = lapses.clone().filter(|it| is_like(it)).map(|it| it.overdue);
+            let lease_ms = leases.map(|it| it.tick.time.ms_since(it.last.time)).min();
+            let lease_ms = lease_ms.filter(|_| lapses.clone().all(|it| it.cause != at));
             // It may have set off a step of its own, which no renewal was due to prevent.
             let is_apart =
                 lapses.clone().all(|it| it.tick != Some(at)) && self.ends_a_trail_from_a_burst(at);
             if !ended.is_empty() && !is_apart && self.is_routine(at) {
                 self.deadlines.ticks.extend(ended.into_iter().map(|lapse| (at, lapse)));
-            } else if is_renewal && !is_apart && self.is_steady(at) {
+            } else if let Some(lease_ms) = lease_ms.filter(|_| !is_apart)
+                && self.is_steady(at)
+                && self.had_a_lease(at, lease_ms) == Some(true)
+            {
                 self.deadlines.routine.push(at);
             }
         }
+    }
+
+    /// Whether the key of a renewal had another that was still good when the period began. If not, its holder has only come since.
+    fn had_a_lease(&mut self, at: usize, lease_ms: u64) -> Option<bool> {
+        let (scope, (node, key)) = (self.question.scope, self.given_key(at)?);
+        let burst = self.record_at(self.root?)?.time.minus_ms(QUIET_MS);
+        let start = if scope.is_instant() { burst } else { scope.from.min(burst) };
+        let query =
+            WhyNotQuery::LeftPremises(Box::new(self.rules.pattern_of_key(key.key())?), start);
+        let WhyNotFinding::LeftPremises(Premises::Given { changes, .. }, _) =
+            self.why_not_query(node, query, Some(at))?
+        else {
+            return None;
+        };
+        Some(changes.iter().any(|it| it.now.is_some() && start.ms_since(it.time) < lease_ms))
     }
 
     /// A renewal would have prevented its step, so it has mattered if the tick that set that off has.

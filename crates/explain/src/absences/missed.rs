@@ -27,7 +27,7 @@ impl<'w> Graph<'w> {
             .filter(|_| !self.is_about_staying() && !self.is_recursive())?;
         let ticks = reasons.into_iter().filter(|&at| self.is_routine(at)).collect_vec();
         ticks.first()?;
-        let refused = self.why_not.refusals.iter().map(|it| it.0).unique();
+        let refused = self.refused_absences();
         let (first, mut found, mut passed) = (self.vertices.len(), Vec::new(), Vec::new());
         let refused = DEADLINES.take(refused, self.cluster, &mut self.trails.limits);
         let (mut due, mut seen) =
@@ -61,6 +61,11 @@ impl<'w> Graph<'w> {
         self.note_tentative(first);
         self.nominate(found, is_clock);
         Some(())
+    }
+
+    /// The vertices of the absences at which a condition fails.
+    pub(crate) fn refused_absences(&self) -> Vec<usize> {
+        self.why_not.refusals.iter().map(|it| it.0).unique().collect()
     }
 
     /// Adds the renewals that have run out, and have not come since. Call this once all trails have been followed.

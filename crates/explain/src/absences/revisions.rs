@@ -83,7 +83,9 @@ impl Graph<'_> {
             let Some((undoing, _)) = removal else { return true };
             let Some(cures) = by_key.get(&(undoing.node, &undoing.key)) else { return true };
             let restoring = cures.iter().filter(|it| *it.0 == undoing).collect_vec();
-            let instead = match restoring.is_empty() {
+            // A cure that changes another value too may need a new one here only to make up for that.
+            let is_outdone = cures.iter().any(|it| !it.1.iter().any(is_new_value));
+            let instead = match restoring.is_empty() && is_outdone {
                 true => self.absence_above(at).map(|it| (Reason::NeverWired, None, it)),
                 false => Some((reason, Some(Outcome::Filtered), at))
                     .filter(|_| restoring.iter().all(|it| it.1.iter().any(is_new_value))),

@@ -34,6 +34,14 @@ impl<'w> Graph<'w> {
                 found.extend(all.filter(|it| it.is_likely).map(|it| (at, node, it)));
             }
         }
+        // A search of the whole table does not come to a key that lacks something else too.
+        for at in self.refused_absences().into_iter().filter(|_| is_absence) {
+            let own = self.comparing(at).zip(self.keys_of(at).filter(Pattern::is_exact));
+            let Some(((node, _), keys)) = own else { continue };
+            let all = self.ran_out_by(node, &keys, time, at).iter();
+            found.extend(all.filter(|it| it.is_likely).map(|it| (at, node, it)));
+        }
+        let mut found = found.into_iter().unique_by(|it| (it.1, it.2.last.position)).collect_vec();
         found.retain(|&(at, _, overdue)| !self.has_missed(at, overdue.tick.time));
         found.retain(|&(_, node, overdue)| {
             let start = self.index_of(&Id::Record(node, overdue.last.position));

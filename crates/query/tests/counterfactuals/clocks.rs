@@ -323,3 +323,104 @@ put r-1 leader(r-0)
         assert!(causes[1].starts_with("r-0 end(orders"), "{}", screen(&answer));
     }
 }
+
+#[test]
+fn a_cutoff_that_was_set_to_the_present_is_taken_back() {
+    let start = 1_800_000_000;
+    let story = |before: u64| {
+        format!(
+            "
+input cutoff(-> at: int).
+input build(name: text -> at: int).
+derived fresh(name: text).
+rule recent: fresh(Name) :- build(Name, Built), cutoff(Cutoff), Built >= Cutoff.
+nodes 1
+put r-0 build(a, {before})
+put r-0 cutoff({before})
+wait 8000
+put r-0 cutoff({})
+",
+            start + 8
+        )
+    };
+    let [setting, clock] =
+        [start - 1_000, start].map(|it| answer(&story(it), "why-not r-0 fresh(a)"));
+    assert_eq!(setting.cure.iter().join("; "), format!("r-0 puts cutoff({})", start - 1_000));
+    // It has been the time twice, so nothing tells it from a clock.
+    assert!(!clock.cure.is_empty() || !clock.limits.is_empty(), "{}", screen(&clock));
+    assert!(!clock.cure.iter().join("").contains("cutoff"), "{}", screen(&clock));
+}
+
+#[test]
+fn a_standby_is_named_although_its_last_renewal_came_again_after_a_reset() {
+    let phases: [(_, &[_], _); 4] =
+        [(3, &[1, 2], "from"), (2, &[1, 2], "pause r-2 7000"), (10, &[1], ""), (7, &[], "")];
+    let questions = ["why r-0 leader() --from", "why r-0 leader()", "why-not r-0 leader()"];
+    for answer in answers(&members("", &phases), &questions) {
+        assert_eq!(
+            tested_causes(&answer)[..2],
+            ["r-1 beat(115)", "r-2 beat(105)"],
+            "{}",
+            screen(&answer)
+        );
+    }
+}
+
+#[test]
+fn all_members_of_a_quorum_that_fell_silent_at_once_are_named() {
+    let story = members(THIRD, &[(3, &[1, 2, 3], "from"), (5, &[1, 2, 3], ""), (7, &[], "")]);
+    let questions = ["why r-0 quorum() --from", "why r-0 quorum()", "why-not r-0 quorum()"];
+    for answer in answers(&story, &questions) {
+        let causes = tested_causes(&answer);
+        let is_named = |node| causes.contains(&format!("r-{node} beat(108)"));
+        assert!((1..=3).all(is_named), "{}", screen(&answer));
+    }
+}
+
+#[test]
+fn a_successor_is_named_only_if_it_came_within_the_window() {
+    let earlier: [(&[_], &[_], _); 3] =
+        [(&[1], &[1], true), (&[1, 2], &[1], true), (&[1, 2], &[1, 2], false)];
+    for (first, then, is_named) in earlier {
+        let phases =
+            [(4, first, ""), (6, then, "from"), (2, then, ""), (8, &[1, 2], ""), (5, &[2], "")];
+        let answer = answer(&members("", &phases), "why r-0 leader() --from");
+        let causes = tested_causes(&answer);
+        assert_eq!(causes[0], "r-1 beat(120)", "{}", screen(&answer));
+        assert_eq!(causes.iter().any(|it| it.starts_with("r-2")), is_named, "{}", screen(&answer));
+    }
+}
+
+#[test]
+fn a_standby_that_lapsed_and_was_removed_has_both_as_causes() {
+    for first in [&[1][..], &[]] {
+        let all = [first, &[2, 3]].concat();
+        let rest = [first, &[3]].concat();
+        let phases =
+            [(4, &all[..], ""), (5, &rest, ""), (5, &[3], "drop r-0 member(r-2)"), (1, &[3], "")];
+        let answer = answer(&members(THIRD, &phases), "why-not r-0 leader(r-2, _)");
+        let causes = tested_causes(&answer);
+        assert!(causes.contains(&"r-2 beat(104)".to_owned()), "{}", screen(&answer));
+        assert!(screen(&answer).contains("r-0 dropped member(r-2"), "{}", screen(&answer));
+        assert!(causes.iter().all(|it| !it.starts_with("r-1")), "{}", screen(&answer));
+        assert_eq!(answer.cure.len(), 2, "{}", screen(&answer));
+    }
+}
+
+#[test]
+fn a_clock_that_stalled_with_a_holder_does_not_run_out_when_that_goes_on_first() {
+    let rules = "
+input clock(-> now: int). input beat(-> tick: int). derived alive().
+rule check: alive() :- beat(Tick), clock(Now), Now <= Tick + 1.
+nodes 1
+";
+    for seconds in [3, 9] {
+        let second = |it| format!("put r-0 beat({it})\nput r-0 clock({})\nwait 1000\n", it + 2);
+        let story = format!(
+            "{rules}{}wait 7000\nput r-0 beat({seconds})\n",
+            (0..seconds).map(second).join("")
+        );
+        let answer = answer(&story, "why r-0 alive()");
+        assert_eq!(causes(&answer), [format!("r-0 beat({seconds})")], "{}", screen(&answer));
+    }
+}

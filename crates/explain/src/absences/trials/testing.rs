@@ -38,7 +38,7 @@ use self::closing::LEFT_OUT;
 pub(crate) use self::closing::Omitted;
 pub(crate) use self::deadlines::Deadline;
 use self::tester::Tester;
-use self::vetting::{DEPENDS_ON_ORDER, Flaw};
+use self::vetting::{DEPENDS_ON_ORDER, Flaw, NO_ADVICE};
 use super::super::Reason;
 use super::super::runner::{Edit, Remedy, Stop};
 use crate::graph::Graph;
@@ -123,6 +123,11 @@ impl<'w> Graph<'w> {
         self.why_not.tests.omitted = omitted;
         let races = cures.iter().any(|it| it.flaw == Some(Flaw::DependsOnOrder));
         self.trails.limits.extend(races.then(|| DEPENDS_ON_ORDER.to_owned()));
+        // What was missed at a deadline is past, and nobody expects a cure for it.
+        let is_past = !self.why_not.tests.deadlines.is_empty()
+            || causes.iter().any(|it| self.ran_out(it.at).is_some());
+        let has_none = !cures.is_empty() && cures.iter().all(|it| it.flaw.is_some());
+        self.trails.limits.extend((has_none && !races && !is_past).then(|| NO_ADVICE.to_owned()));
         self.why_not.tests.cures = cures.into_iter().filter(|it| it.flaw.is_none()).collect();
         self.pass_grounds();
         if is_whole && !self.is_doubted() && !self.is_about_staying() {

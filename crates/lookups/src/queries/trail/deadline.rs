@@ -85,10 +85,25 @@ impl Overdue {
     pub(super) fn read_all(view: &View, pattern: &Pattern, time: Time) -> Read<Vec<Self>> {
         let (end, program) = (view.position_after(time)?, view.program_at_time(time)?);
         let (mut state, mut found) = (WhatIf::new(view, program, pattern.clone(), end), Vec::new());
-        for way in state.ways([])? {
-            if let [condition @ Obstacle::Condition { on, .. }] = &way.obstacles[..] {
-                found.extend(Self::behind(view, on, |swap| fails(&mut state, swap, condition))?);
+        // Of many keys, only those count that nothing else keeps away.
+        let ways =
+            state.ways([])?.into_iter().filter(|it| it.obstacles.len() == 1 || pattern.is_exact());
+        for condition in ways.flat_map(|it| it.obstacles) {
+            let Obstacle::Condition { on, values, .. } = &condition else { continue };
+            let mut joined = on.to_vec();
+            // Past a missing tuple, a condition names only the values that it has tested.
+            for keys in state.patterns().iter().filter(|_| on.is_empty()) {
+                let is_tested = |it: &Tuple| {
+                    program
+                        .values(it)
+                        .into_iter()
+                        .flatten()
+                        .any(|it| values.iter().any(|own| own.1 == it))
+                };
+                joined
+                    .extend(state.rows(keys)?.iter().filter(|it| is_tested(&it.1)).map(|it| it.0));
             }
+            found.extend(Self::behind(view, &joined, |swap| fails(&mut state, swap, &condition))?);
         }
         for (_, record) in view.live(pattern, end)? {
             let keys = tuple_in(&record).and_then(|it| program.pattern_of_key(it.key()));
@@ -125,7 +140,9 @@ impl Overdue {
                 }
             }
         }
-        let since = kept.iter().map(|it| it.position).min();
+        // A belief may have been sent again, after a reset, when it had long run out.
+        let given = kept.iter().map(|it| Ok(Pace::read(view, it.position)?.given.position));
+        let since = given.process_results(|all| all.min())?;
         match since.map(|it| crossing(view, clock, it, is_over)).transpose()?.flatten() {
             Some(tick) => {
                 Self::among(view, &kept, &Pace::read(view, tick.position)?, &thing, false)
@@ -161,6 +178,8 @@ impl Overdue {
             let is_lease = kept_pace || is_told || is_end && (is_own || clock.tells_time());
             let is_due = match () {
                 () if tick.time.ms_since(pace.given.time) < RACE_MS => false,
+                // Both have stood still for as long, and one is merely the first to go on.
+                () if pace.has_risen() && clock.has_stalled_since(pace.given.time) => false,
                 () if is_gauge => kept_pace && pace.is_overdue_at(tick.time),
                 () if pace.has_risen() => is_steady && is_lease || pace.is_overdue_at(tick.time),
                 // A peer's first word may be all that there is of a lease.

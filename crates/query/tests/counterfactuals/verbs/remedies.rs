@@ -41,7 +41,8 @@ impl Hearing<'_> {
         let is_tested = tested.clone().next().is_some();
         // What failed to happen before a deadline has a test of its own, and the past has no cure.
         let is_past = answer.cure.is_empty()
-            && (self.needs_a_clock_turned_back(is_to_stand)
+            && (answer.limits.iter().any(|it| it.starts_with("no cure is listed"))
+                && self.needs_a_clock_turned_back(is_to_stand)
                 || answer
                     .vertices
                     .iter()

@@ -14,6 +14,8 @@ use super::{SHORT_CURE, Tester};
 pub(super) const DEPENDS_ON_ORDER: &str =
     "a cure is left out, since it works only if messages arrive in a certain order";
 
+pub(super) const NO_ADVICE: &str =
+    "no cure is listed, since each that was found turns a clock back or needs a huge number";
 /// How many orders are drawn, where the rules can settle in several states.
 const DRAWN_ORDERS: u64 = 12;
 /// A number that is so many times the one that stands is a guess.
@@ -68,7 +70,9 @@ impl Tester<'_, '_> {
         let graph = self.graph_mut();
         let pace = graph.pace_at(*node, last.position, graph.root?)?;
         let is_clock = pace.is_routine() && (pace.tells_time() || !graph.names_the_subject(key));
-        Some(may_tell_time && pace.tells_time() || is_clock && (pace.is_steady() || to != before))
+        let is_the_time =
+            may_tell_time && pace.tells_time() && !(pace.was_a_setting() && to == before);
+        Some(is_the_time || is_clock && (pace.is_steady() || to != before))
     }
 
     fn last_change(&mut self, node: NodeId, key: &Tuple) -> Option<Arc<LastChange>> {

@@ -1,9 +1,11 @@
 //! How a number has risen, and so how much it looks like a clock.
 
-use inquest_log::{Read, Record};
+use inquest_log::{Reach, Read, Record};
 use inquest_roster::{Position, Time};
-use inquest_rules::{Program, Tuple, Value};
+use inquest_rules::{Cause, Program, Tuple, Value};
 use inquest_sealed::View;
+use inquest_sealed::history::SNAPSHOTS_FOR_ONE;
+use inquest_sealed::view::message_in;
 use itertools::Itertools;
 
 use super::super::what_if::tuple_in;
@@ -45,7 +47,7 @@ impl Pace {
             let Some(new) = tuple_in(&later).filter(|_| later.position >= view.floor) else {
                 break;
             };
-            let Some(earlier) = view.standing(new.key(), later.position)? else {
+            let Some(earlier) = replaced(view, new, &later)? else {
                 is_first = values.len() == 1;
                 break;
             };
@@ -80,9 +82,15 @@ impl Pace {
 
     /// Whether its number is the Unix time.
     pub fn tells_time(&self) -> bool {
-        let (number, now) = (u128::from(self.number.unwrap_or(0)), u128::from(self.given.time.0));
-        let units = [1, 1_000, 1_000_000, 1_000_000_000];
-        now > 2 * NEAR_MS && units.iter().any(|it| (number * 1_000 / it).abs_diff(now) <= NEAR_MS)
+        self.number.is_some_and(|it| is_the_time(it, self.given.time))
+    }
+
+    /// Whether it has risen from a number that was not the Unix time when it was given, as a setting does.
+    pub fn was_a_setting(&self) -> bool {
+        let before = self.number.zip(self.rises.first());
+        before.is_some_and(|(number, &(by, ms))| {
+            !is_the_time(number.saturating_sub(by), self.given.time.minus_ms(ms))
+        })
     }
 
     pub(super) fn has_risen(&self) -> bool {
@@ -96,6 +104,12 @@ impl Pace {
     pub(super) fn has_jumped(&self) -> bool {
         let usual = self.rises.iter().skip(1).map(|it| it.0).max().unwrap_or(0);
         self.last_rise() as f64 > usual as f64 * JUMP && self.haste() > UNSTEADY
+    }
+
+    /// Whether its last rise was slow in coming, and the only one since some time.
+    pub(super) fn has_stalled_since(&self, time: Time) -> bool {
+        let before = self.rises.first().map(|it| self.given.time.minus_ms(it.1));
+        self.haste() < 1.0 / UNSTEADY && before <= Some(time.plus_ms(RACE_MS))
     }
 
     /// Whether by some time it had waited for longer than it mostly did between its rises.
@@ -126,6 +140,28 @@ impl Pace {
         let last = rates.next();
         let usual = rates.sorted_by(f64::total_cmp).nth(self.rises.len().saturating_sub(1) / 2);
         last.zip(usual).map_or(f64::INFINITY, |(last, usual)| last / usual)
+    }
+}
+
+fn is_the_time(number: u64, time: Time) -> bool {
+    let (number, now) = (u128::from(number), u128::from(time.0));
+    let units = [1, 1_000, 1_000_000, 1_000_000_000];
+    now > 2 * NEAR_MS && units.iter().any(|it| (number * 1_000 / it).abs_diff(now) <= NEAR_MS)
+}
+
+/// The record that had given the key of a `later` one its value. A belief that a reset has dropped counts, since its
+/// sender has not taken it back.
+fn replaced(view: &View, tuple: &Tuple, later: &Record) -> Read<Option<Record>> {
+    let standing = view.standing(tuple.key(), later.position)?;
+    if standing.is_some() || message_in(later).is_none() {
+        return Ok(standing);
+    }
+    let reach = Reach { only_last: true, whole_key: true, snapshots: SNAPSHOTS_FOR_ONE };
+    let mut earlier = view.log.changes_within(tuple.key(), view.floor..later.position, 1, reach)?;
+    let Some(went) = earlier.versions.pop().map(|it| it.position) else { return Ok(None) };
+    match view.cause(went)?.entry.event().map(|it| &it.cause) {
+        Some(Cause::Reset { .. }) => view.standing(tuple.key(), went),
+        _ => Ok(None),
     }
 }
 
