@@ -9,6 +9,7 @@
 //! [trials on the fleet's notes](tried) add the rest.
 
 mod absent;
+mod ahead;
 mod history;
 mod noted;
 mod owed;
@@ -121,7 +122,7 @@ impl<'w> Graph<'w> {
         if self.vertices.iter().any(is_faulty) && self.needs_no_leads() {
             return true;
         }
-        self.ask_ahead_at_liars(&due.breaks);
+        due.breaks.iter().take(MAX_BREAKS).for_each(|at| _ = self.ask_ahead_at(at));
         let hidden = self.hidden_news().unwrap_or_default().into_iter().chain(self.ended_offers());
         let mut starts =
             VecDeque::from_iter(hidden.map(|(node, send, under)| (node, send, under, 0)));
@@ -257,16 +258,16 @@ impl<'w> Graph<'w> {
             || self.is_cured_with(&leads)
     }
 
-    /// In a try that is lost: asks for the senders of each proven liar at which a trail may break.
-    fn ask_ahead_at_liars(&mut self, breaks: &VecDeque<Break>) {
-        let (is_lost, known) = (!self.wanted.is_empty(), self.known);
-        let is_at_liar = |at: &&Break| {
-            at.dates.is_some() || known.binary_search_by_key(&at.node, |it| it.fault().node).is_ok()
+    /// Those that may have told a node something under the keys of a `source`.
+    fn senders_of(&self, source: &Pattern, at: &Break, senders: &[NodeId]) -> Vec<NodeId> {
+        let peers = match source.peer() {
+            Some(peer) => vec![peer],
+            None if source.is_message() => senders.iter().chain(&at.named).copied().collect(),
+            None => Vec::new(),
         };
-        for at in breaks.iter().filter(|_| is_lost).filter(is_at_liar).take(MAX_BREAKS) {
-            let senders = TrailQuery::Senders { time: at.time, record: at.record };
-            self.find(at.node, &Task::Query(senders.into()));
-        }
+        let is_peer =
+            |&peer: &NodeId| peer != at.node && self.cluster.roster().member(peer).is_some();
+        peers.into_iter().unique().filter(is_peer).collect()
     }
 
     /// Whether all has been read, and has led to nothing but liars.
@@ -285,7 +286,7 @@ impl<'w> Graph<'w> {
         let trail = self.trail_until(first, |trust| matches!(trust, Trust::Faulty(_)));
         self.trails.behind.entry(first).or_insert(under);
         self.place_unlinked(&trail);
-        let sound = &trail[..self.first_doubt(&trail).unwrap_or(trail.len())];
+        let sound = &trail[..self.likely_doubt(&trail).unwrap_or(trail.len())];
         let is_lead = |&&at: &&usize| {
             self.step_at(at).is_some_and(|step| is_self_reported(&step.record.entry))
         };
@@ -354,7 +355,7 @@ impl<'w> Graph<'w> {
     /// `transit_ms` lies between the trail and the question.
     fn break_in(&self, trail: &[usize], transit_ms: u64) -> Option<Break> {
         let node_at = |index: usize| self.vertices[trail[index]].id.node();
-        let doubt = self.first_doubt(trail);
+        let doubt = self.likely_doubt(trail);
         let is_cut = doubt.is_none_or(|doubt| {
             // A receive is in doubt whenever its sender cannot be read.
             let is_faulty = |&at: &usize| matches!(*self.vertices[at].trust, Trust::Faulty(_));
@@ -443,6 +444,7 @@ impl<'w> Graph<'w> {
         if self.vertices[at.under].trust == Trust::Unchecked
             || at.dates.is_none() && !self.wanted.iter().all(|it| seeks_news(&it.1))
         {
+            self.ask_ahead_at(at);
             return Vec::new();
         }
         let (wanted, under) = (self.wanted.len(), at.under);
@@ -451,6 +453,9 @@ impl<'w> Graph<'w> {
             Some(TrailFinding::Senders(senders, time)) => (&senders[..], *time, true),
             _ => (&[][..], at.time, false),
         };
+        if self.wanted.len() > wanted {
+            self.ask_ahead_at(at);
+        }
         // Without the node's log the answer is partial, and the latest rules will do for a guess.
         let cluster = self.cluster;
         let program =
@@ -473,14 +478,7 @@ impl<'w> Graph<'w> {
                     Some((message_in(last).filter(|_| at.dates.is_some())?.tuple.peer(), last))
                 }));
             }
-            let peers = match source.peer() {
-                Some(peer) => vec![peer],
-                None if source.is_message() => senders.iter().chain(&at.named).copied().collect(),
-                None => Vec::new(),
-            };
-            let is_peer =
-                |&peer: &NodeId| peer != at.node && cluster.roster().member(peer).is_some();
-            for peer in peers.into_iter().unique().filter(is_peer) {
+            for peer in self.senders_of(&source, at, senders) {
                 let sent = source.mirrored(at.node);
                 match self.sealed_part(peer, recent(sent.clone()), time, under) {
                     Some(TrailFinding::Records(sends)) => {

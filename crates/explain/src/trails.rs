@@ -355,7 +355,7 @@ impl<'w> Graph<'w> {
     /// If a verified trail ends with a reset: the belief that it took away, and what the sender
     /// had logged by then in its place.
     pub fn undelivered(&mut self, trail: &[usize]) -> Option<(usize, NodeId, &'w Record)> {
-        if self.first_doubt(trail).is_some() {
+        if self.likely_doubt(trail).is_some() {
             return None;
         }
         let (belief, reset, sender, query) = self.reset_of(trail)?;

@@ -5,16 +5,18 @@
 //! of its part. None of this is trusted, and a wrong guess only costs bytes.
 
 use foldhash::HashMap;
-use inquest_check::{Follow, LogCheck, LogQuery, View};
-use inquest_log::Read;
+use inquest_check::{Follow, LogCheck, LogQuery, Task, TrailQuery, View};
+use inquest_log::{Key, Read};
 use inquest_roster::{NodeId, Time};
-use inquest_rules::Pattern;
+use inquest_rules::{Pattern, Program};
 
 use crate::Hop;
 use crate::path::path_of;
 
 /// A walk that follows every cause is taken to be in a chase once it meets a path this long.
 const CHASE_PATH: usize = 12;
+/// So is the search for leads, once so many tries have sought further news behind liars.
+const CHASE_SEARCHES: usize = 6;
 /// How far a node's part reaches, before and after the message that led to it.
 const BEFORE_MS: u64 = 10_000;
 const AFTER_MS: u64 = 1_000;
@@ -31,6 +33,9 @@ pub(crate) struct Chase {
     /// How far back each node has been asked.
     asked: HashMap<NodeId, Time>,
     parts: usize,
+    /// How many tries have sought the news that reached a liar, and the latest news that the last of them sought.
+    searches: usize,
+    sought: Option<(Key, Time)>,
 }
 
 impl Chase {
@@ -59,14 +64,40 @@ impl Chase {
                 continue;
             }
             for node in path {
-                if self.parts < MAX_PARTS && !self.covers(node, time) {
-                    self.asked.insert(node, time.minus_ms(BEFORE_MS));
-                    self.parts += 1;
-                    guesses.push((node, Hop::in_chase(tuple.key(), time)));
-                }
+                guesses.extend(self.ask(node, tuple.key(), time).map(|hop| (node, hop)));
             }
         }
         guesses
+    }
+
+    /// Takes what a try at the verdict lacks.
+    pub fn note_search(&mut self, wanted: &[(NodeId, Task)], program: &Program) {
+        let news = wanted.iter().filter_map(|(node, task)| match task.query()? {
+            LogQuery::Trail(TrailQuery::Recent { pattern, time })
+                if pattern.is_outgoing() && program.is_recursive(pattern.table()) =>
+            {
+                Some((Key::from_slice(pattern.mirrored(*node).exact_key()?), *time))
+            }
+            _ => None,
+        });
+        if let Some(latest) = news.max_by_key(|it| it.1) {
+            self.searches += 1;
+            self.sought = Some(latest);
+        }
+    }
+
+    /// What to ask of a node whose log lacks a page, once the search for leads has turned out to be a chase.
+    pub fn part_of(&mut self, node: NodeId) -> Option<Hop> {
+        let (key, time) = self.sought.clone().filter(|_| self.searches >= CHASE_SEARCHES)?;
+        self.ask(node, &key, time)
+    }
+
+    fn ask(&mut self, node: NodeId, key: &[u8], time: Time) -> Option<Hop> {
+        (self.parts < MAX_PARTS && !self.covers(node, time)).then(|| {
+            self.asked.insert(node, time.minus_ms(BEFORE_MS));
+            self.parts += 1;
+            Hop::in_chase(key, time)
+        })
     }
 
     pub fn covers(&self, node: NodeId, time: Time) -> bool {

@@ -22,6 +22,7 @@ mod sample;
 mod serve;
 mod sharing;
 mod walk;
+mod ways;
 
 pub use cache::{Cache, Kept, Lent, PageList};
 pub use count::{CountRequest, Counted, Counts, KEYS_PER_TABLE, KeyCount, count, reset_peer};

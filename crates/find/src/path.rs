@@ -4,16 +4,16 @@
 //! say where the walk will go for several hops, and all those are asked at once for the pages that it
 //! will need there. None of this is trusted, and a wrong guess only costs bytes.
 
-use inquest_check::{Follow, Frame, LogQuery, Received, Task, TrailQuery, View, Window};
+use inquest_check::{Finding, Follow, Frame, LogQuery, Received, Task, TrailQuery, View, Window};
 use inquest_log::{Key, Message, Read, Record};
 use inquest_roster::{NodeId, Position, Time};
 use inquest_rules::{Program, Tuple, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::chase;
+use crate::{Job, chase};
 
 /// The most hops of one path that are prefetched at a time. A trace reads little at each.
-const MAX_HOPS: usize = 8;
+const MAX_HOPS: usize = 16;
 const MAX_TRACED_HOPS: usize = 128;
 /// Through how many of a key's sends, and how far back, the one with a path is sought.
 const MAX_SENDS: usize = 32;
@@ -22,6 +22,8 @@ const RECENT_MS: u64 = 10_000;
 const TRACED_DEPTH: u8 = 8;
 /// How much later than its receiver a sender's clock may date a message.
 const SKEW_MS: u64 = 100;
+/// A log with more findings than this is part of a large answer, whose waves are full anyway.
+const FEW_FINDINGS: usize = 2_048;
 
 /// A send that a walk is likely to visit.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -107,6 +109,11 @@ impl Hop {
     /// About how many tasks it takes to serve.
     pub(crate) fn work(&self) -> usize {
         if self.path.is_empty() { chase::TASKS_PER_PART } else { 0 }
+    }
+
+    /// None for a part in a chase.
+    pub(crate) fn sender(&self) -> Option<NodeId> {
+        self.path.first().copied()
     }
 
     /// This hop and those before it, each with its sender.
@@ -197,6 +204,36 @@ impl Hop {
             (before, later) = (send.position, Some(send));
         }
         Ok(None)
+    }
+}
+
+impl Job {
+    /// Names the paths of the receives among its new findings. A reply does that too, but the pages may have come
+    /// with an earlier one, or from the cache.
+    pub(crate) fn name_hops(&mut self) {
+        let (agenda, frame) = (self.check.agenda(), self.check.frame());
+        if agenda.finished() > FEW_FINDINGS || frame.follow == Follow::Effects {
+            return;
+        }
+        let view = View::new(self.check.cluster(), self.check.head(), &*self.pages);
+        let program = view.cluster.latest_program();
+        for (task, found) in agenda.all_found() {
+            use TrailQuery::{Difference, Standing, Trigger};
+            let exit = match (task.query(), found.as_deref()) {
+                (_, Ok(Finding::Step(step))) => {
+                    path_in(program, &step.record).map(|_| task.clone())
+                }
+                (Some(LogQuery::Trail(Trigger(_) | Standing(_) | Difference(_))), Ok(_)) => {
+                    Some(task.clone())
+                }
+                _ => frame.way_upstream(task, found),
+            };
+            if let Some(exit) = exit
+                && agenda.number(task).is_some_and(|number| self.named.insert(number))
+            {
+                self.next_hops.extend(Hop::after(&view, &frame, &exit).into_iter().flatten());
+            }
+        }
     }
 }
 

@@ -34,6 +34,15 @@ impl<'w> Prover<'w> {
             for moment in account.around_resets().filter(|_| !is_plain).take(MAX_DOUBTS) {
                 self.confront(account, moment, None, under);
             }
+            // What a sender has signed and not sealed is in its receiver's batches.
+            let end = self.seal.row(account.peer).map(|row| row.head.body.end);
+            for (moment, session) in account.span.into_iter().zip([first, last]) {
+                if let Some(end) =
+                    end.filter(|&end| session.cursor().is_some_and(|it| end < it.until))
+                {
+                    self.batches_since(account, moment, end, under);
+                }
+            }
             return (self.unconfirmed(account.peer), None);
         }
         let unread = Told::UNREAD;

@@ -239,6 +239,9 @@ impl<'w> Past<'w> {
                 true => self.courses(graph, &source).map(|courses| [courses; 2]),
                 false => self.ends(graph, &source),
             };
+            if is_belief && is_named_by && !graph.wanted.is_empty() {
+                self.ask_for_links(graph, *node);
+            }
             let Ok([first, last]) = ends.inspect_err(|&unfit| lack = Err(unfit)) else { continue };
             for course in last.values().filter(|_| is_named_by) {
                 let tuples = course.turns.iter().map(|turn| &turn.tuple).chain([&course.first]);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use inquest_log::{Cursor, Key, Message, Read};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::Pattern;
-use inquest_sealed::rule::{Beliefs, Moment, Replay, Session, Told, acked_by};
+use inquest_sealed::rule::{Beliefs, Moment, Replay, Session, Told, UNCHANGED_MS, acked_by};
 use inquest_sealed::{InSession, Link, Sends, View, Window};
 
 use super::Finding;
@@ -75,6 +75,10 @@ impl AccountQueries for Beliefs {
         if !matches!(question, LogQuery::ToldInSession(_)) {
             for (moment, session) in self.span.into_iter().zip([first, last]) {
                 next.push((self.peer, self.sent_by(moment, session.link.as_ref().map(Link::held))));
+                // A link that has run out is held against what it had brought.
+                let idle = session.idle.as_ref().map(Link::held);
+                let idle = idle.filter(|(_, signed)| moment.time.ms_since(*signed) <= UNCHANGED_MS);
+                next.extend(idle.map(|held| (self.peer, self.sent_by(moment, Some(held)))));
             }
         }
         next.push((self.peer, question));
@@ -100,10 +104,15 @@ impl AccountQueries for Beliefs {
             let belief = beliefs.iter().find(|it| it.tuple.key() == send.tuple.key());
             belief != Some(send).filter(|it| it.present)
         };
-        let Some(send) = last.into_values().find(is_disputed) else { return Vec::new() };
-        let [key, sent] = [send.tuple.clone(), send.tuple.mirrored(self.node)];
+        let is_unsent =
+            |it: &&Message| told.standing.is_some() && !last.contains_key(it.tuple.key());
+        let disputed = last.values().copied().find(is_disputed).map(|it| (it, Some(it.sent_at)));
+        // A belief may also have outlived a withdrawal from before the span.
+        let disputed = disputed.or_else(|| Some((beliefs.iter().copied().find(is_unsent)?, None)));
+        let Some((message, sent_at)) = disputed else { return Vec::new() };
+        let [key, sent] = [message.tuple.clone(), message.tuple.mirrored(self.node)];
         let [key, sent] = [key, sent].map(|it| Box::new(Key::from_slice(it.key())));
-        let (before, sent_at) = (at.before, Some(send.sent_at));
+        let before = at.before;
         vec![
             (self.peer, LogQuery::LastSent { key: sent, cursor, since: None }),
             (self.node, LogQuery::Settle { key, before, cursor, sent_at }),

@@ -224,6 +224,9 @@ impl Step {
             next.extend(self.arrival(node));
             return next;
         }
+        next.extend(
+            self.offence.as_ref().and_then(|_| frame.behind_false_step(node, self.record.position)),
+        );
         if !self.is_baseless() {
             next.extend(self.local_causes().into_iter().map(|cause| (node, LogQuery::step(cause))));
         }

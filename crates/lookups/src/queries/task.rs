@@ -91,19 +91,25 @@ impl Frame {
         exits
     }
 
-    /// For a state that `why` or `why-not` follows upstream, a task for a belief that it rests on. A liar's records
-    /// may not cite that.
-    fn way_upstream(&self, task: &Task, found: &Found) -> Option<Task> {
+    /// For a state that is followed upstream, a task for a belief that it rests on. A liar's records may not cite that.
+    pub fn way_upstream(&self, task: &Task, found: &Found) -> Option<Task> {
         match found.as_deref() {
-            Ok(Finding::Replay(replay))
-                if matches!(self.follow, Follow::Standing | Follow::Conditions)
-                    && self.is_last_state(task) =>
-            {
+            Ok(Finding::Replay(replay)) if self.is_last_state(task) => {
                 let relied = replay.beliefs.iter().find_map(|it| it.relied_on)?;
                 Some(Task::Query(TrailQuery::Standing(relied).into()))
             }
             _ => None,
         }
+    }
+
+    /// The search for leads begins with the liar's senders, at about the time of the step.
+    pub(super) fn behind_false_step(
+        &self,
+        node: NodeId,
+        at: Position,
+    ) -> Option<(NodeId, LogQuery)> {
+        let senders = TrailQuery::Senders { time: self.scope.to, record: Some(at) };
+        (self.follow == Follow::Standing).then(|| (node, senders.into()))
     }
 
     /// Whether a task checks a state at the end of the window.
@@ -237,6 +243,26 @@ impl Task {
         matches!(self.query(), Some(Step { .. } | Source(_) | Effects { .. } | Arrival { .. }))
     }
 
+    /// Whether a trail can go on to other logs once this is done.
+    pub fn extends_a_trail(&self) -> bool {
+        use TrailQuery::{Across, Trigger};
+        self.adds_vertices()
+            || matches!(self.query(), Some(LogQuery::Trail(Trigger(_) | Across { .. })))
+    }
+
+    /// Whether it may be about a send that another log has led to.
+    pub fn follows_a_message(&self) -> bool {
+        use TrailQuery::{Across, Difference, SentGrounds};
+        match self.query() {
+            Some(LogQuery::Interval(window)) => window.keys.is_outgoing(),
+            Some(
+                LogQuery::Trail(Across { .. } | Difference(_) | SentGrounds(..))
+                | LogQuery::Source(_),
+            ) => true,
+            _ => false,
+        }
+    }
+
     pub fn traces_a_send(&self) -> bool {
         matches!(self, Self::Query(LogQuery::Trail(TrailQuery::SentGrounds(..))))
     }
@@ -356,6 +382,11 @@ impl Finding {
             }
             Self::Replay(replay) => {
                 let mut next = replay.follow_ups(node);
+                if let Task::Query(LogQuery::Replay { position }) = *task
+                    && replay.offence.is_some()
+                {
+                    next.extend(frame.behind_false_step(node, position));
+                }
                 // A state at the end of the window is followed upstream.
                 if frame.is_last_state(task) {
                     let state = |keys| LogQuery::interval(&keys, frame.scope.to, frame.scope.to);

@@ -212,6 +212,13 @@ impl<'w> Past<'w> {
         graph.sealed_until(node).is_none_or(|closed| closed.min(graph.noted_until(node)) < alive_at)
     }
 
+    /// In a try that is lost: asks for what tells whom a node hears.
+    pub(super) fn ask_for_links(&self, graph: &mut Graph, node: NodeId) {
+        for query in [TrailQuery::Sessions(self.period.until), TrailQuery::Reopened(self.period)] {
+            graph.find(node, &Task::Query(query.into()));
+        }
+    }
+
     /// For courses that would otherwise take a wave of their own.
     fn ask_for_courses(&self, graph: &mut Graph, (node, keys): &Keys) {
         let query = TrailQuery::Courses(Box::new((keys.clone(), self.period)));
@@ -228,14 +235,18 @@ impl<'w> Past<'w> {
             TrailQuery::LastReset(Box::new((peer, self.period))),
             TrailQuery::GivenUp(peer, self.period.until),
         ];
+        let wanted = graph.wanted.len();
+        let is_cut_off = self.was_cut_off(graph, node, peer);
         // Such a peer has mostly been given up.
-        if self.has_notes() && self.is_unknown(peer) {
+        if self.has_notes() && (self.is_unknown(peer) || graph.wanted.len() > wanted) {
             queries.iter().for_each(|it| _ = graph.find(node, &Task::Query(it.clone().into())));
             for keys in self.slice.messages() {
                 self.ask_for_courses(graph, &(node, keys.with_peer(peer)));
             }
+            if !graph.wanted.is_empty() {
+                self.was_running(graph, peer);
+            }
         }
-        let is_cut_off = self.was_cut_off(graph, node, peer);
         let sessions = self.finding(graph, node, TrailQuery::Sessions(self.period.until))?;
         if is_cut_off? && !self.was_heard(graph, node, peer) {
             return Ok(Link { reset: None, is_followed: false });
