@@ -12,15 +12,26 @@ use crate::{Cache, Hop};
 
 /// Liars can name any path, so one walk prefetches no more than this.
 const MAX_PREFETCHED_HOPS: usize = 8_192;
+/// A guess that is late is not waited for. It is made again when the walk comes nearer, but at most so often.
+const MAX_LOSSES: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Ways {
     /// By their first senders, the latest last.
     named: HashMap<NodeId, Vec<Hop>>,
-    /// The search in which each hop was last prefetched. A later one may mean another send with the same path.
-    met: HashMap<Hash, usize>,
+    met: HashMap<Hash, Met>,
+    /// How often each log's guesses have gone without a reply.
+    losses: HashMap<NodeId, usize>,
     searches: usize,
     prefetched: usize,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Met {
+    /// Another walk had prefetched it. That one may still be waiting, or may have had no use for the pages.
+    Elsewhere,
+    /// In this search, and after so many losses at its log. A later search may mean another send with the same path.
+    Prefetched(usize, usize),
 }
 
 impl Ways {
@@ -49,26 +60,36 @@ impl Ways {
         self.searches += 1;
     }
 
-    /// What to ask of the nodes after the `first`. The pages that another walk has prefetched are at hand.
+    pub fn note_loss(&mut self, log: NodeId) {
+        let losses = self.losses.entry(log).or_default();
+        *losses = MAX_LOSSES.min(*losses + 1);
+    }
+
+    /// What to ask of the nodes after the `first`, whose log lacks a page.
     pub fn guesses(
         &mut self,
         first: &Hop,
         verifier: &Verifier,
         cache: Option<&dyn Cache>,
     ) -> Vec<(NodeId, Hop)> {
-        let mut guesses = Vec::new();
+        let (mut guesses, mut relies_on_others) = (Vec::new(), true);
         for (index, (sender, hop)) in first.along().enumerate() {
             let row = verifier.seal().row(sender);
             let Some(row) = row.filter(|_| self.prefetched < MAX_PREFETCHED_HOPS) else { break };
             let scope = verifier.question().scope;
             let id = Hash::of_value("hop", &(row.head.body.root, scope, hop.identity()));
-            let is_new = match self.met.insert(id, self.searches) {
-                Some(search) if search == self.searches => continue,
-                Some(_) => true,
-                None => cache.is_none_or(|cache| cache.is_new(id)),
+            let now =
+                Met::Prefetched(self.searches, self.losses.get(&sender).copied().unwrap_or(0));
+            let is_elsewhere = match self.met.get(&id) {
+                Some(&met) if met == now => continue,
+                Some(&met) => met == Met::Elsewhere,
+                None => cache.is_some_and(|cache| !cache.is_new(id)),
             };
-            self.prefetched += 1;
-            guesses.extend((is_new && index > 0).then_some((sender, hop)));
+            relies_on_others &= index > 0 || !is_elsewhere;
+            let is_left = is_elsewhere && relies_on_others;
+            self.met.insert(id, if is_left { Met::Elsewhere } else { now });
+            self.prefetched += usize::from(!is_left);
+            guesses.extend((!is_left && index > 0).then_some((sender, hop)));
         }
         guesses
     }

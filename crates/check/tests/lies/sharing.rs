@@ -145,7 +145,7 @@ fn a_verdict_that_waits_for_what_it_lacks_gives_the_same_answer() {
 }
 
 #[derive(Default)]
-struct PagesOnly(Mutex<HashMap<(NodeId, PageId), Hashed>>, Mutex<HashSet<Hash>>);
+pub struct PagesOnly(Mutex<HashMap<(NodeId, PageId), Hashed>>, Mutex<HashSet<Hash>>);
 
 impl Cache for PagesOnly {
     fn page(&self, log: NodeId, reference: &PageRef) -> Option<Lent> {
