@@ -5,7 +5,7 @@
 On 2,400 nodes a wave of requests takes about 20 ms, and the slowest 1% of `incident` answers took 49 of them. The floor is three: the root, the trail and its peers.
 Each liar on the way adds three more: its senders' news, the record that each piece of news is, and the trail from there.
 
-We printed each finding that a try at the verdict lacked, with its caller, and each request, for the slowest answers of five stopped fleets. The waves had five sources.
+We printed each finding that a try at the verdict lacked, with its caller, and each request, for the slowest answers of four stopped fleets. The waves had five sources.
 
 | source | why | waves |
 |---|---|---|
@@ -25,10 +25,12 @@ No search has changed, and no check. The try that gives the answer lacks nothing
 4. **Traces wait for that try,** and go on with the confirmations. No search needs them.
 5. **A search that has sought news six times is a chase.** A log that lacks a page then sends its whole part in it, as for `why --last`.
 6. **The lookups that mostly follow one another go together:** what a link that has run out had brought, the batches of a sender that has not sealed them, both sides of a dispute, and a node's sessions and resets.
+7. **A guess that brought nothing is made again,** up to twice. A late guess is not waited for, and another walk's may still be out. Both had counted as done, so the rest of that path went hop by hop.
+   That shows only on a running fleet: 250 starved nodes gave an answer of 81 trips, and none of over 10 once they were stopped and asked the same. That this was the cause is inferred, and `waves.rs` stages both cases.
 
 ## What it gained
 
-`lab bench cost --cold --seed 1 --qps 10`. All 930 answers are the same as before, apart from their round trips and bytes.
+`lab bench cost --cold --seed 1 --qps 10`. All 1,080 answers are the same as before, apart from their round trips and bytes.
 
 | fleet | questions | mean trips | nine in ten | most |
 |---|---|---|---|---|
@@ -36,6 +38,7 @@ No search has changed, and no check. The try that gives the answer lacks nothing
 | 200 nodes where a hub lies, `--rate 10 --window-s 30 --seed 3` | 300 | 11.8 to 9.1 | 16 to 13 | 207 to 102 |
 | 100 nodes with 10 liars, which no change was tuned on | 200 | 7.1 to 5.4 | 14 to 8 | 17 to 15 |
 | 100 nodes, `--rate 300` | 100 | 6.2 to 5.1 | 9 to 7 | 17, about a job |
+| 250 real nodes with 20 liars, likewise | 150 | REAL |
 | 48 real nodes, of which a third were paused for 20 s, `--hot` | 30 | 11.9 to 10.4 | 20 to 17 | 21 to 17 |
 
 The first fleet's withdrawal behind a liar went from 18 trips to 9. With a shared cache its mean went from 4.7 to 3.5. The gateway then took 62 and 59 ms of CPU, the nodes 39 and 37, and the pages were the same.

@@ -1,4 +1,4 @@
-//! The round trips of an answer do not grow with the length of a path, and grow by a few for each liar on it.
+//! The round trips of an answer do not grow with the length of a path, and grow little with each liar on it.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -76,14 +76,13 @@ fn a_walk_does_not_rely_on_guesses_of_another_that_have_brought_nothing() {
 }
 
 #[test]
-fn each_liar_on_the_way_to_a_lead_takes_a_few_round_trips_and_is_named() {
+fn each_liar_on_the_way_to_a_lead_takes_about_one_round_trip_and_is_named() {
     for liars in [&[13][..], &[4, 13], &[4, 7, 10, 13]] {
         let (stage, why, cause) = line(liars, false);
         let answer = ask(&stage, stage.start(why), |_| false);
         let named = answer.faults.iter().map(|it| &it.node).unique().count();
         assert!(shows(&answer, &cause) && named == liars.len(), "{liars:?}: {answer:#?}");
         let trips = answer.stats.round_trips as usize;
-        println!("TRIPS {liars:?} {trips}");
-        assert!(trips <= 3 + 3 * liars.len(), "{liars:?}: {trips}");
+        assert!(trips <= 3 + liars.len(), "{liars:?}: {trips}");
     }
 }
