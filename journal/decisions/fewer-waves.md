@@ -38,7 +38,7 @@ No search has changed, and no check. The try that gives the answer lacks nothing
 | 200 nodes where a hub lies, `--rate 10 --window-s 30 --seed 3` | 300 | 11.8 to 9.1 | 16 to 13 | 207 to 102 |
 | 100 nodes with 10 liars, which no change was tuned on | 200 | 7.1 to 5.4 | 14 to 8 | 17 to 15 |
 | 100 nodes, `--rate 300` | 100 | 6.2 to 5.1 | 9 to 7 | 17, about a job |
-| 250 real nodes with 20 liars, likewise | 150 | REAL |
+| 250 real nodes with 20 liars, likewise | 150 | 7.3 to 5.6 | 11 to 8 | 24 to 15 |
 | 48 real nodes, of which a third were paused for 20 s, `--hot` | 30 | 11.9 to 10.4 | 20 to 17 | 21 to 17 |
 
 The first fleet's withdrawal behind a liar went from 18 trips to 9. With a shared cache its mean went from 4.7 to 3.5. The gateway then took 62 and 59 ms of CPU, the nodes 39 and 37, and the pages were the same.
