@@ -75,6 +75,10 @@ impl Order {
         true
     }
 
+    pub fn holds_any(&self) -> bool {
+        !self.held.is_empty()
+    }
+
     /// What was held back, for when nothing else is left to do.
     pub fn release(&mut self) -> Option<Vec<FollowUp>> {
         (!self.held.is_empty()).then(|| std::mem::take(&mut self.held))

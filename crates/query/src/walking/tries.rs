@@ -48,7 +48,8 @@ impl Tries {
 
     pub async fn conclude(&mut self, walk: Walk) -> (Walk, Option<Verdict>) {
         // Only a large question's work is sure to run on a thread that may block.
-        let may_wait = self.lane.is_large() && self.longest >= LONG_TRY;
+        let may_wait =
+            self.lane.is_large() && self.longest >= LONG_TRY && !walk.has_yet_to_confirm();
         let waits = Waits {
             fetcher: self.fetcher.clone(),
             notes: self.notes.clone(),
