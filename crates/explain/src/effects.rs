@@ -222,9 +222,11 @@ impl<'w> Graph<'w> {
             self.expand_from(known);
             let mut indirect = take(&mut self.trails.onward.indirect);
             indirect.retain(|&(_, node, it)| !self.has(&Id::Record(node, it.position)));
-            for (at, node, record) in self.needing_the_root(indirect, true) {
+            let (needing, first) = (self.needing_the_root(indirect, true), self.vertices.len());
+            for (at, node, record) in needing {
                 self.add_dependent(at, (node, record.position));
             }
+            self.check_records(first);
             if (self.vertices.len(), self.trails.onward.tried.len()) == (known, edges) {
                 break;
             }
@@ -242,7 +244,8 @@ impl<'w> Graph<'w> {
     }
 
     /// Adds a record that depends on the root by way of the vertex `above`, although it does not cite
-    /// that. A receive comes with its send, and is an effect only as far as that is.
+    /// that. A receive comes with its send, and is an effect only as far as that is. The caller checks the
+    /// new vertices, since many are quicker to check together.
     pub fn add_dependent(&mut self, above: usize, (node, position): Place) -> Option<()> {
         let known = self.vertices.len();
         self.trails.onward.first_dependent.get_or_insert(known);
@@ -264,7 +267,7 @@ impl<'w> Graph<'w> {
         } else {
             (first, added)
         });
-        self.expand_from(known);
+        self.add_edges_from(known);
         Some(())
     }
 

@@ -207,6 +207,12 @@ impl<'w> Graph<'w> {
 
     /// Gives edges to the vertices from `first` on and to all that they lead to, and checks them.
     pub fn expand_from(&mut self, first: usize) {
+        self.add_edges_from(first);
+        self.check_records(first);
+    }
+
+    /// The same, for a caller that checks them later with others.
+    pub fn add_edges_from(&mut self, first: usize) {
         let (mut at, mut table) = (first, None);
         let many = self
             .verifier
@@ -234,6 +240,5 @@ impl<'w> Graph<'w> {
             }
             at += 1;
         }
-        self.check_records(first);
     }
 }

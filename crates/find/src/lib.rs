@@ -6,6 +6,7 @@
 //! [`Request`] to a node, which picks the pages with [`serve`].
 
 mod cache;
+mod chains;
 mod chase;
 mod count;
 mod dense;

@@ -9,6 +9,7 @@ use inquest_check::{LogQuery, Task, Verifier};
 use inquest_roster::{NodeId, Time};
 use inquest_rules::{Pattern, TableId, Value};
 
+use crate::chains::Chains;
 use crate::family::{Family, Wanted};
 use crate::serve::MAX_FAMILIES;
 
@@ -19,6 +20,8 @@ const DEEP_EFFECTS_ROUND_TRIPS: u32 = 6;
 /// Effects are prefetched for this many times as long as they have lasted, and at least so long.
 const AHEAD: u64 = 4;
 const MIN_AHEAD_MS: u64 = 2_000;
+/// A log that leads on to no more messages than this may be a link of a chain.
+const NARROW: usize = 4;
 
 type FollowUp = (NodeId, LogQuery);
 
@@ -33,6 +36,7 @@ pub(crate) struct Order {
     covered: BTreeMap<Value, Time>,
     /// When the first of the effects left its node.
     first_sent: Option<Time>,
+    chains: Chains,
 }
 
 /// What to do now.
@@ -45,6 +49,7 @@ pub(crate) struct Next {
 impl Order {
     pub fn sort(&mut self, found: Vec<FollowUp>, round_trips: u32, verifier: &Verifier) -> Next {
         let mut next = Next::default();
+        let is_narrow = found.iter().filter(|it| matches!(it.1, LogQuery::Arrival { .. })).count() <= NARROW;
         for (node, query) in found {
             if query.only_confirms() {
                 self.held.extend((!is_needless(node, &query, verifier)).then_some((node, query)));
@@ -60,6 +65,9 @@ impl Order {
                 if round_trips >= deep {
                     let family = self.new_family(&met, verifier);
                     next.families.extend(family.map(|family| (met.at, family)));
+                }
+                if is_narrow {
+                    next.now.extend(self.rest_of_chain(&met, verifier).map(|it| (met.at, it)));
                 }
             }
             next.now.push((node, query));
@@ -82,6 +90,17 @@ impl Order {
     /// What was held back, for when nothing else is left to do.
     pub fn release(&mut self) -> Option<Vec<FollowUp>> {
         (!self.held.is_empty()).then(|| std::mem::take(&mut self.held))
+    }
+
+    /// For effects that no family covers.
+    fn rest_of_chain(&mut self, met: &Met, verifier: &Verifier) -> Option<LogQuery> {
+        let (Wanted::Since(sent), program) = (met.wanted, verifier.cluster().latest_program()) else { return None };
+        let column = Family::column_of(program, &met.message, met.wanted);
+        if column.and_then(|it| self.covered.get(&it)).is_some() {
+            return None;
+        }
+        let table = program.pattern(met.message.table(), &[]).ok()?;
+        self.chains.visit(met.at, table, sent, verifier.question().scope.to)
     }
 
     fn new_family(&mut self, met: &Met, verifier: &Verifier) -> Option<Family> {

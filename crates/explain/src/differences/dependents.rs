@@ -95,10 +95,12 @@ impl Graph<'_> {
         self.add_waiting();
         let vertex =
             |graph: &Self, (node, at)| graph.index_of(&Id::Record(node, at)).unwrap_or(root);
+        let first = self.vertices.len();
         for (place, above) in dependents {
             self.trails.tests.passed.insert(place);
             self.add_dependent(vertex(self, above), place);
         }
+        self.check_records(first);
         for (place, above) in choices {
             self.try_indirect(vertex(self, above), place);
         }

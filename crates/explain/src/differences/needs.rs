@@ -1,5 +1,7 @@
 //! For `effects`: whether a tuple or a choice that cites the input's effects ever needed them.
 
+use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,13 +11,13 @@ use inquest_log::Record;
 use inquest_lookups::Period;
 use inquest_proof::Id;
 use inquest_roster::NodeId;
-use inquest_rules::{Cause, Model, Tuple};
+use inquest_rules::{Cause, Changed, Model, Tuple};
 use inquest_sealed::cap::Cap;
 use itertools::Itertools;
 
 use super::past::{Keys, Past, Unfit};
 use super::search::Place;
-use super::trials::{End, Set, Trials, fingerprint};
+use super::trials::{End, Set, Sweep, Trials, fingerprint};
 use crate::graph::{Graph, KeptTrials};
 
 /// The later changes after which a tuple is tried with and without the input.
@@ -34,10 +36,25 @@ pub(super) type Unmoved = Arc<HashMap<Place, bool>>;
 /// Compares states since the input with the same states without it.
 struct Comparison<'w> {
     trials: Trials<'w>,
-    /// The input, the choices that are its effects, and both.
+    /// Nothing, and then the input, the choices that are its effects, and both.
     sources: Vec<Set>,
-    /// After how many changes each tuple came.
-    came: HashMap<Held<'w>, usize>,
+    /// By node and key, the tuples that have not needed a source so far.
+    unmoved: HashMap<(NodeId, &'w [u8]), Vec<Tried<'w>>>,
+}
+
+struct Tried<'w> {
+    held: Held<'w>,
+    /// After how many changes it came.
+    came: usize,
+    has_settled: bool,
+}
+
+/// Goes from moment to moment.
+struct Pass<'w> {
+    /// One for each of the sources.
+    sweeps: Vec<Sweep<'w>>,
+    /// The keys that have yet to be compared since they last changed, each once it has so many changes behind it.
+    put_off: BTreeSet<(usize, NodeId, &'w [u8])>,
 }
 
 impl<'w> Graph<'w> {
@@ -181,34 +198,40 @@ impl<'w> Graph<'w> {
         let (dated, all) = (changes.partition_point(|it| it.place().is_some()), changes.len());
         let moment = |record: &Record| changes.partition_point(|it| it.time <= record.time);
         let moments = records.iter().map(|it| moment(it.1)).sorted().rev().dedup().collect_vec();
-        let came = records.iter().filter_map(|&(node, it)| Some((held(node, it)?, moment(it))));
-        let came = came.into_grouping_map().min().into_iter().collect();
         let sources = [root, choices, both].into_iter().filter(|it| !it.is_clear()).unique();
-        let mut comparison = Comparison { trials, sources: sources.collect(), came };
+        let sources = [trials.none()].into_iter().chain(sources).collect();
+        let came = records.iter().filter_map(|&(node, it)| Some((held(node, it)?, moment(it))));
+        let mut tuples = HashMap::<_, Vec<_>>::default();
+        for (held, came) in came.into_grouping_map().min() {
+            tuples.entry((held.0, held.1.key())).or_default().push(Tried { held, came, has_settled: false });
+        }
+        let mut comparison = Comparison { trials, sources, unmoved: tuples };
 
-        let (mut tuples, mut unmoved) = (HashMap::default(), HashMap::default());
-        for &(node, record) in records {
-            if let Some(tuple) = held(node, record) {
-                tuples.insert(tuple, false);
-            } else if comparison.allows_anyway(node, record)? {
-                unmoved.insert((node, record.position), true);
+        // Messages that no change accounts for come last, and may have come at any time.
+        let (mut passes, mut unmoved) = ([dated, all].map(|_| comparison.pass()), HashMap::default());
+        let choices = records.iter().filter(|&&(node, it)| held(node, it).is_none());
+        for &(node, choice) in choices.sorted_by_key(|it| it.1.time) {
+            if comparison.allows_anyway(&mut passes, node, choice)? {
+                unmoved.insert((node, choice.position), true);
             }
         }
         // Most that need the input do so when they come.
         let firsts = moments.into_iter().map(|it| (0, it)).chain((1..).zip(own + 1..=dated));
+        let mut passes = [dated, all].into_iter().dedup().map(|end| (end, comparison.pass())).collect_vec();
         for (count, first) in firsts.unique_by(|it| it.1) {
-            if tuples.is_empty() || LATER.is_exceeded_by(count, self.cluster, &mut past.limits) {
+            if comparison.unmoved.is_empty() || LATER.is_exceeded_by(count, self.cluster, &mut past.limits) {
                 break;
             }
-            // Messages that no change accounts for come last, and may have come at any time.
-            for end in [dated, all].into_iter().dedup() {
-                comparison.drop_moved(first..end, &mut tuples)?;
+            for (end, pass) in &mut passes {
+                comparison.drop_moved(pass, first..*end)?;
             }
         }
         self.spend(asked, comparison.trials.spent() as usize);
+        let left = comparison.unmoved.values().flatten().map(|it| (it.held, it.has_settled));
+        let left = HashMap::from_iter(left);
         unmoved.extend(
             records.iter().filter_map(|&(node, it)| {
-                Some(((node, it.position), *tuples.get(&held(node, it)?)?))
+                Some(((node, it.position), *left.get(&held(node, it)?)?))
             }),
         );
         Ok(Some(unmoved.into()))
@@ -216,15 +239,23 @@ impl<'w> Graph<'w> {
 }
 
 impl<'w> Comparison<'w> {
-    /// Whether the rules would have allowed a choice without the sources.
-    fn allows_anyway(&mut self, node: NodeId, choice: &Record) -> Result<bool, Unfit> {
-        let mut later = self.trials.since_record(node, choice);
-        // Messages that no change accounts for may have come before it.
-        if !self.trials.allows(&later, node, choice)? {
+    fn pass(&self) -> Pass<'w> {
+        Pass { sweeps: self.sources.iter().map(|_| Sweep::default()).collect(), put_off: BTreeSet::new() }
+    }
+
+    /// Whether the rules would have allowed a choice without the sources. The second of the `passes` has the
+    /// messages that no change accounts for.
+    fn allows_anyway(&mut self, passes: &mut [Pass<'w>; 2], node: NodeId, choice: &Record) -> Result<bool, Unfit> {
+        let (mut later, [pass, other]) = (self.trials.since_record(node, choice), passes);
+        let mut sweeps = &mut pass.sweeps;
+        // Those may have come before it.
+        if !self.trials.allows_along(sweeps.first_mut(), &later, (node, choice))? {
             later.remove_range(self.trials.changes().partition_point(|it| it.place().is_some())..);
+            sweeps = &mut other.sweeps;
         }
-        for undone in self.sources.iter().map(|it| it | &later).chain([later.clone()]) {
-            if !self.trials.allows(&undone, node, choice)? {
+        for at in (1..self.sources.len()).chain([0]) {
+            let undone = &self.sources[at] | &later;
+            if !self.trials.allows_along(sweeps.get_mut(at), &undone, (node, choice))? {
                 return Ok(false);
             }
         }
@@ -233,31 +264,60 @@ impl<'w> Comparison<'w> {
 
     /// Drops the tuples that stand before some `later` changes, and would not without a source. One that
     /// has settled is not tried in earlier states: changes of one millisecond may have had another order.
-    fn drop_moved(
-        &mut self,
-        later: Range<usize>,
-        tuples: &mut HashMap<Held<'w>, bool>,
-    ) -> Result<(), Unfit> {
+    fn drop_moved(&mut self, pass: &mut Pass<'w>, later: Range<usize>) -> Result<(), Unfit> {
         let stands = |model: &Model, &(node, it, present): &Held| {
             model.get(node, it.key()) == present.then_some(it)
         };
-        self.trials.spend(tuples.len())?;
-        let due =
-            tuples.iter().filter(|&(it, has_settled)| !has_settled || self.came[it] <= later.start);
-        let later = &self.trials.set_of(later.clone());
-        let standing = self.trials.without(later, |model, _| {
-            due.map(|it| *it.0).filter(|it| stands(model, it)).collect_vec()
+        let (now, mut undone) = (later.start, self.trials.none());
+        undone.insert_range(later);
+        let undone = self.sources.iter().map(|it| it | &undone).collect_vec();
+        let due = self.due(pass, &undone, now)?;
+        let standing = self.trials.along(&mut pass.sweeps[0], &undone[0], |model| {
+            due.into_iter().filter(|it| stands(model, it)).collect_vec()
         })?;
-        tuples.extend(standing.iter().map(|&it| (it, true)));
-        for source in self.sources.iter().filter(|_| !standing.is_empty()) {
-            self.trials.without(&(later | source), |model, _| {
-                standing
-                    .iter()
-                    .filter(|it| !stands(model, it))
-                    .for_each(|it| _ = tuples.remove(it));
+        let mut has_moved = vec![false; standing.len()];
+        for (sweep, undone) in pass.sweeps.iter_mut().zip(&undone).skip(1).filter(|_| !standing.is_empty()) {
+            self.trials.along(sweep, undone, |model| {
+                standing.iter().zip(&mut has_moved).for_each(|(it, has_moved)| *has_moved |= !stands(model, it));
             })?;
         }
+        for (held, has_moved) in standing.into_iter().zip(has_moved) {
+            let Entry::Occupied(mut tuples) = self.unmoved.entry((held.0, held.1.key())) else { continue };
+            tuples.get_mut().retain_mut(|it| {
+                it.has_settled |= it.held == held;
+                !(has_moved && it.held == held)
+            });
+            if tuples.get().is_empty() {
+                tuples.remove();
+            }
+        }
         Ok(())
+    }
+
+    /// Moves a pass on, and gives the tuples to compare there. The others would come out as they last did.
+    fn due(&mut self, pass: &mut Pass<'w>, undone: &[Set], now: usize) -> Result<Vec<Held<'w>>, Unfit> {
+        let mut changed = Some(Vec::new());
+        for (sweep, undone) in pass.sweeps.iter_mut().zip(undone) {
+            changed = changed.zip(self.trials.advance(sweep, undone)?).map(|(all, more)| [all, more].concat());
+        }
+        let own_key = |it: &Changed| self.unmoved.get(&(it.node, it.key.key())).map(|tuples| (it.node, tuples[0].held.1.key()));
+        let mut keys = match &changed {
+            Some(changed) => changed.iter().filter_map(own_key).collect_vec(),
+            None => self.unmoved.keys().copied().collect(),
+        };
+        while pass.put_off.first().is_some_and(|it| it.0 <= now) {
+            keys.extend(pass.put_off.pop_first().map(|(_, node, key)| (node, key)));
+        }
+        let (mut due, mut looked_at) = (Vec::new(), 0);
+        for tuple in keys.iter().unique().filter_map(|key| self.unmoved.get(key)).flatten() {
+            looked_at += 1;
+            if !tuple.has_settled || tuple.came <= now {
+                due.push(tuple.held);
+            } else if pass.sweeps[0].goes_on() {
+                pass.put_off.insert((tuple.came, tuple.held.0, tuple.held.1.key()));
+            }
+        }
+        self.trials.spend(looked_at).map(|()| due)
     }
 }
 

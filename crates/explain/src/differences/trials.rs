@@ -2,6 +2,7 @@
 
 mod contrasts;
 mod nearby;
+mod sweep;
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use inquest_rules::{Changed, Checkpoint, Model, Pattern, Pin, Program, Tuple};
 use itertools::Itertools;
 
 pub(super) use self::nearby::{Nearby, Proofs};
+pub(super) use self::sweep::Sweep;
 use super::past::Unfit;
 use super::search::Place;
 pub(super) use crate::notes::End;
@@ -468,9 +470,18 @@ impl<'w> Trials<'w> {
 
     /// Whether the rules would allow a choice without some changes.
     pub fn allows(&mut self, undone: &Set, node: NodeId, choice: &Record) -> Result<bool, Unfit> {
+        self.allows_along(None, undone, (node, choice))
+    }
+
+    /// The same, as a part of a sweep if there is one.
+    pub fn allows_along(&mut self, sweep: Option<&mut Sweep<'w>>, undone: &Set, (node, choice): (NodeId, &Record)) -> Result<bool, Unfit> {
         let (tuple, allowed) = (&choice.entry.event().ok_or(Unfit::Unlike)?.tuple, self.work_left);
         let mut left = allowed;
-        let allows = self.without(undone, |model, _| model.allows(node, tuple, &mut left))?;
+        let mut allows = |model: &Model| model.allows(node, tuple, &mut left);
+        let allows = match sweep {
+            Some(sweep) => self.along(sweep, undone, allows)?,
+            None => self.without(undone, |model, _| allows(model))?,
+        };
         self.spend((allowed - left) as usize)?;
         allows.map_err(|_| Unfit::TooLarge)
     }

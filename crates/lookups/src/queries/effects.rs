@@ -13,9 +13,9 @@ use inquest_roster::{Format, Position, Time};
 use inquest_rules::{Cause, Event, Kind, Pattern, Program};
 use inquest_sealed::cap::Limits;
 use inquest_sealed::citers::{Citers, carries};
-use inquest_sealed::history::{all_versions, last_version, versions};
+use inquest_sealed::history::{MAX_VERSIONS, all_versions, last_version, versions};
 use inquest_sealed::view::message_in;
-use inquest_sealed::{Scope, View};
+use inquest_sealed::{Scope, View, Window};
 use itertools::Itertools;
 
 use self::spell::Spell;
@@ -166,6 +166,12 @@ impl Effects {
         }
         records.sort_unstable();
         Ok(Self { records, ..Self::default() })
+    }
+
+    pub(super) fn receives(view: &View, Window { keys, from, to }: &Window, most: u32) -> Read<Self> {
+        let [start, end] = [from, to].map(|&it| view.position_after(it.min(view.head.body.closed)));
+        let found = versions(view, keys, start?..end?, MAX_VERSIONS.min(most as usize))?.whole();
+        Ok(Self { records: found.iter().flatten().map(|it| it.position).collect(), ..Self::default() })
     }
 }
 

@@ -188,6 +188,8 @@ pub enum LogQuery {
     Misnoted(Position, [Time; 2]),
     /// Finds nothing, unless the log admits a loss within the lookback.
     Loss,
+    /// The receives of some keys in a window, or none if they are more than so many. It only prefetches.
+    Receives(Box<Window>, u32),
 }
 
 #[derive(Debug)]
@@ -497,6 +499,7 @@ impl LogQuery {
             &Self::Block(number) => {
                 view.log.visit_block(number).map(|()| Finding::Position(None))?
             }
+            Self::Receives(window, most) => Finding::Effects(Effects::receives(view, window, *most)?),
             Self::Sends => Finding::Effects(Effects::sends(view, scope)?),
             Self::Arrival { message, time } => {
                 Finding::Position(effects::arrival(view, scope, message, *time, closed)?)

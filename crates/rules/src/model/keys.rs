@@ -33,6 +33,12 @@ impl KeySet {
         self.under(keys.prefix()).any(|wide| covers(wide, keys))
     }
 
+    /// Its patterns, but for those that lie within another.
+    pub(super) fn widest(&self) -> impl Iterator<Item = &Pattern> {
+        let is_within = |keys: &Pattern| self.under(keys.prefix()).any(|it| it != keys && covers(it, keys));
+        self.patterns().filter(move |keys| !is_within(keys))
+    }
+
     fn under(&self, bytes: &[u8]) -> impl Iterator<Item = &Pattern> {
         let prefixes = self.prefix_lengths.iter().filter_map(|&length| bytes.get(..length));
         prefixes.filter_map(|prefix| self.by_prefix.get(prefix)).flatten()
@@ -40,6 +46,6 @@ impl KeySet {
 }
 
 /// For patterns of one space.
-pub(super) fn covers(wide: &Pattern, narrow: &Pattern) -> bool {
+fn covers(wide: &Pattern, narrow: &Pattern) -> bool {
     wide.given().zip(narrow.given()).all(|(wide, narrow)| wide.is_none() || wide == narrow)
 }

@@ -1,11 +1,11 @@
 //! The keys that some others depend on, at any node, going by the rules alone.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use inquest_roster::NodeId;
 
-use super::keys::covers;
+use super::keys::KeySet;
 use super::paths::{Shape, UNREACHABLE};
 use crate::expr::{Env, ME};
 use crate::plan::{Goal, Plan, Start};
@@ -14,6 +14,8 @@ use crate::{Kind, Pattern, Program, Table, TableId, Tuple, Type};
 
 /// The level of the sends, which come after every derived table.
 const SENDS: u8 = u8::MAX;
+/// To try so many patterns in turn is quicker than a lookup.
+const FEW_PATTERNS: usize = 8;
 
 /// A part of the rules' keys that reads nothing outside itself. For one route, that is the links and
 /// all keys of its prefix.
@@ -21,10 +23,13 @@ pub struct Slice<'p> {
     pub(super) versions: Vec<Version<'p>>,
     /// By space. None has a message's peer, or lies within another.
     keys: Vec<Vec<Pattern>>,
+    /// The same keys.
+    index: KeySet,
     worked_out: Vec<u8>,
     pub(super) shape: Option<Arc<Shape<'p>>>,
     /// The spaces that only the rules for one link read, and only under that link's peer.
     narrow: Vec<u8>,
+    is_layered: OnceLock<bool>,
 }
 
 /// One program, and how a model runs it.
@@ -43,8 +48,8 @@ impl<'p> Slice<'p> {
     /// about also brings in what allows it.
     pub fn new(versions: &[&'p Program], asked: &[Pattern]) -> Self {
         let keys = vec![Vec::new(); 256];
-        let (worked_out, shape, narrow) = Default::default();
-        let mut slice = Self { versions: Vec::new(), keys, worked_out, shape, narrow };
+        let (index, worked_out, shape, narrow, is_layered) = Default::default();
+        let mut slice = Self { versions: Vec::new(), keys, index, worked_out, shape, narrow, is_layered };
         let mut queue = Vec::from_iter(asked.iter().map(|keys| (keys.clone(), true)));
         let (mut seen, env) = (BTreeSet::new(), &mut Env::default());
         while let Some((keys, is_asked)) = queue.pop() {
@@ -67,6 +72,10 @@ impl<'p> Slice<'p> {
             }
             slice.add(keys);
         }
+        for keys in slice.index.widest() {
+            slice.keys[usize::from(keys.space())].push(keys.clone());
+        }
+        slice.keys.iter_mut().for_each(|patterns| patterns.sort());
         slice.versions = versions.iter().map(|it| Version::new(it, versions, &slice)).collect();
         slice.shape = Shape::of(&slice).map(Arc::new);
         slice.narrow = (0..=u8::MAX).filter(|&space| slice.is_narrow(space)).collect();
@@ -76,7 +85,10 @@ impl<'p> Slice<'p> {
     #[inline]
     pub fn contains(&self, key: &[u8]) -> bool {
         let patterns = key.first().map_or(&[][..], |&space| &self.keys[usize::from(space)]);
-        patterns.iter().any(|keys| keys.matches_key(key))
+        match patterns.len() {
+            ..=FEW_PATTERNS => patterns.iter().any(|keys| keys.matches_key(key)),
+            _ => self.index.contains(key),
+        }
     }
 
     pub fn programs(&self) -> impl Iterator<Item = &'p Program> {
@@ -85,6 +97,14 @@ impl<'p> Slice<'p> {
 
     pub fn keys(&self) -> impl Iterator<Item = &Pattern> {
         self.keys.iter().flatten()
+    }
+
+    /// Whether none of its tables rests on itself.
+    pub fn is_layered(&self) -> bool {
+        *self.is_layered.get_or_init(|| {
+            let programs = Vec::from_iter(self.programs());
+            !self.worked_out().any(|space| Program::is_recursive_among(&programs, TableId(space / 2)))
+        })
     }
 
     /// Whether its rules select shortest paths. They then have one settled state, which is cheap to find.
@@ -209,11 +229,8 @@ impl<'p> Slice<'p> {
     }
 
     fn add(&mut self, keys: Pattern) {
-        let known = &mut self.keys[usize::from(keys.space())];
-        if !known.iter().any(|it| covers(it, &keys)) {
-            known.retain(|it| !covers(&keys, it));
-            known.push(keys);
-            known.sort();
+        if !self.index.covers(&keys) {
+            self.index.insert(&keys);
         }
     }
 }
