@@ -8,7 +8,7 @@ use inquest_roster::NodeId;
 use inquest_roster::short::Short;
 
 use crate::expr::{Env, Slots};
-use crate::rule::{Atom, Rule};
+use crate::rule::{Atom, Check, Rule};
 use crate::{Event, Pattern, Program, Tuple};
 
 /// A table must have this many times the rows that match, or it is cheaper to take all keys.
@@ -24,15 +24,19 @@ type Index = (HashMap<Short, Vec<Tuple>>, usize);
 type Rows<'a> = &'a dyn Fn(&Pattern) -> Option<Vec<Tuple>>;
 
 impl Bridges {
-    /// As [`Program::affected`], but with single keys in place of a pattern where a join gives them.
+    /// As [`Program::affected`], but with single keys in place of a pattern where a join gives them. If the
+    /// event is one of very many, also where the rule computes them, as in `next(N + 1) :- step(N)`.
     pub fn affected(
         &mut self,
         program: &Program,
         me: NodeId,
-        event: &Event,
+        (event, is_one_of_many): (&Event, bool),
         rows: Rows,
     ) -> Vec<Pattern> {
         program.affected_with(me, event, |rule, bound, env| {
+            if let Some(head) = is_one_of_many.then(|| computed_head(program, rule, bound, env)).flatten() {
+                return Some(vec![head]);
+            }
             let gives_key = |atom: &&Atom| {
                 rule.head.given(bound | atom.slots()) & rule.head.key_mask() == rule.head.key_mask()
             };
@@ -65,6 +69,19 @@ impl Bridges {
         (NARROWING * matches.len().max(1) <= *count)
             .then(|| matches.iter().filter_map(head).collect())
     }
+}
+
+/// The one key that a rule can give with some of its variables `bound`, if they are enough to compute that.
+fn computed_head(program: &Program, rule: &Rule, mut bound: Slots, env: &Env) -> Option<Pattern> {
+    let (env, key) = (&mut env.clone(), rule.head.key_mask());
+    for filter in &rule.body.filters {
+        let gives = filter.check.gives() & !bound;
+        if matches!(filter.check, Check::Let { .. }) && gives != 0 && filter.needs & !bound == 0 {
+            filter.check.computes(env, true).then_some(())?;
+            bound |= gives;
+        }
+    }
+    (rule.head.given(bound) & key == key).then(|| rule.head.pattern(program.table_at(rule.head.space), key, env))
 }
 
 fn index(program: &Program, atom: &Atom, given: u32, rows: Vec<Tuple>) -> Index {

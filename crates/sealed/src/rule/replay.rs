@@ -37,6 +37,9 @@ const MAX_SEARCHED: usize = 16;
 
 /// A timeline with so many records is indexed, to tell which keys a change can affect through it.
 const LARGE_TIMELINE: usize = 64;
+/// With so many changes, a key that a rule computes from one is compared by itself. That may take other pages than
+/// all keys do, which the answers of earlier releases lack.
+const MANY_CHANGES: usize = 512;
 
 /// A key that takes more than this is not worked out again while it is far from being derived.
 const COSTLY_WORK: usize = 64;
@@ -399,7 +402,8 @@ impl<'a> Replayer<'a> {
                 continue;
             }
             let affected = affected.get_or_insert_with(|| {
-                self.bridges.affected(self.program, node, change, &all_rows)
+                let is_one_of_many = timeline.changes().len() >= MANY_CHANGES;
+                self.bridges.affected(self.program, node, (change, is_one_of_many), &all_rows)
             });
             let is_alike = |it: &&Pattern| {
                 (it.table(), it.is_outgoing()) == (keys.table(), keys.is_outgoing())
