@@ -19,6 +19,7 @@ use crate::retry::Retry;
 pub const MANY_VERTICES: usize = 256;
 /// The cells of so many are more than a try can run itself.
 const MANY_STEPS: usize = 2048;
+const STEPS_PER_LACK: usize = 32;
 
 #[derive(Default)]
 pub struct Cells<'w> {
@@ -94,8 +95,10 @@ impl<'w> Prover<'w> {
             is_new.then_some((node, block, position))
         };
         let places = (first..self.vertices.len()).filter_map(place).sorted_unstable().collect_vec();
-        // A graph that is yet to grow would have other cells in the next try.
-        if self.wanted.iter().any(|(_, task)| task.adds_vertices()) {
+        // A graph that is yet to grow would have other cells in the next try. But the last few effects of
+        // very many alter only their own blocks.
+        let few = if self.forward && places.len() >= MANY_STEPS { places.len() / STEPS_PER_LACK } else { 0 };
+        if self.wanted.iter().filter(|(_, task)| task.adds_vertices()).nth(few).is_some() {
             return self
                 .cells
                 .steps

@@ -151,7 +151,7 @@ impl Undone {
         past: &Past<'w>,
         input: Place,
     ) -> Result<Option<(Self, Trials<'w>)>, Unfit> {
-        let mut trials = past.set_up(End::Last, usize::MAX)?;
+        let mut trials = past.set_up_from(&[End::Last], usize::MAX)?;
         let Some(change) = trials.changes().iter().position(|it| it.place() == Some(input)) else {
             return Ok(None);
         };

@@ -332,7 +332,7 @@ impl<'w> Trials<'w> {
     pub fn new(
         [first, last]: [Model<'w>; 2],
         script: Script<'w>,
-        start: End,
+        starts: &[End],
         untaken: Vec<Untaken>,
         (work_left, budget): (u64, u64),
     ) -> Result<Self, Unfit> {
@@ -361,11 +361,11 @@ impl<'w> Trials<'w> {
         let is_unique = last.fingerprint().is_some() && trials.untaken.iter().all(is_fixed);
         trials.is_unique = is_unique;
         let mut ends = [(first, End::First), (last, End::Last)];
-        ends.rotate_left(start as usize);
+        ends.rotate_left(starts[0] as usize);
         trials.bases.clear();
         // Where all trials are cheap they set out from one state, so that their order cannot matter.
         for (model, end) in
-            ends.into_iter().take(if is_unique || budget - work_left > HEAVY_WORK { 2 } else { 1 })
+            ends.into_iter().take(if is_unique || budget - work_left > HEAVY_WORK { starts.len() } else { 1 })
         {
             trials.set_out(model, end)?;
         }

@@ -14,6 +14,7 @@ const MAX_WIDER: usize = 16;
 /// A link's beliefs of one table are checked together once their keys are this many times
 /// [`MANY_VERTICES`](inquest_proof::MANY_VERTICES). One replay reads at most a dozen records for each.
 const MANY_BELIEFS: usize = 32;
+const MANY_INSTANTS: usize = 256;
 
 /// Each is under a vertex.
 type Span = (NodeId, Window, usize);
@@ -23,6 +24,7 @@ impl Graph<'_> {
     pub fn verify_spans(&mut self, spans: Vec<Span>) {
         let (exact, mut wide): (Vec<_>, Vec<_>) =
             spans.into_iter().partition(|it| it.1.keys.is_exact());
+        self.join_instants(&mut wide);
         let links = self.whole_links(&exact);
         wide.extend(links.into_iter().filter(|(node, window, _)| self.may_pass(*node, window)));
         let mut passed = HashMap::<_, Vec<&Window>>::default();
@@ -49,6 +51,21 @@ impl Graph<'_> {
                     passed.entry((*node, family, window.to)).or_default().push(window);
                 }
                 self.doubt_question(*node, trust);
+            }
+        }
+    }
+
+    /// Where very many instants have the same keys, one span takes their place. Each would read all those keys.
+    fn join_instants(&mut self, wide: &mut Vec<Span>) {
+        let is_instant = |it: &Span| it.1.from == it.1.to;
+        let instants = wide.iter().filter(|it| is_instant(it)).map(|(node, it, at)| ((*node, it.keys.clone()), (it.from, *at)));
+        let many = instants.into_group_map().into_iter().filter(|(_, times)| times.len() >= MANY_INSTANTS);
+        for ((node, keys), times) in many.sorted() {
+            let Some(((from, at), (to, _))) = times.into_iter().minmax().into_option() else { continue };
+            let window = Window { keys, from, to };
+            if self.may_pass(node, &window) {
+                wide.retain(|it| !(is_instant(it) && it.0 == node && it.1.keys == window.keys));
+                wide.push((node, window, at));
             }
         }
     }

@@ -26,6 +26,9 @@ const NEAR_SHARE: u64 = 8;
 /// After so many passes that each pin only the beliefs that differ, all are pinned.
 const MAX_PASSES: usize = 4;
 
+/// With so many beliefs, both ends are worked out side by side.
+const MANY_BELIEFS: usize = 2_048;
+
 const ENDS: [End; 2] = [End::First, End::Last];
 
 /// A key of some node.
@@ -43,7 +46,7 @@ pub(super) struct Session {
 }
 
 /// One belief at both ends of the period.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Belief<'w> {
     /// If a reset ended its link, the second is from just before that.
     logged: [Option<&'w Tuple>; 2],
@@ -145,6 +148,11 @@ impl<'w> Past<'w> {
 
     /// [`Self::trials`], once it has taken stock.
     pub fn set_up(&self, start: End, most: usize) -> Result<Trials<'w>, Unfit> {
+        self.set_up_from(if start == End::First { &ENDS } else { &[End::Last, End::First] }, most)
+    }
+
+    /// The same, with all the ends from which a trial may set out, the usual one first.
+    pub fn set_up_from(&self, starts: &[End], most: usize) -> Result<Trials<'w>, Unfit> {
         let (sessions, budget) = (self.sessions(), self.verifier.max_tried as u64);
         let (mut script, mut work) = (self.script(&sessions), budget);
         script.group_busiest(most);
@@ -166,15 +174,10 @@ impl<'w> Past<'w> {
             }
         }
         let mut models = match self.has_notes() {
-            true => self.settled_ends(&script, start, &mut work)?,
+            true => self.settled_ends(&script, starts[0], &mut work)?,
             false => ENDS.map(|_| self.as_read()),
         };
-        let nothing = Arc::default();
-        for (model, end) in models.iter_mut().zip(ENDS) {
-            self.silent.iter().for_each(|&node| model.limit_sends(node, Arc::clone(&nothing)));
-            script.set_up(model, end);
-            self.pin_to_logs(model, &mut beliefs, end, &mut work)?;
-        }
+        self.fit_ends(&mut models, &script, &mut beliefs, &mut work)?;
         for ((node, key), belief) in &mut beliefs {
             let send = key.mirrored(*node);
             for (sent, model) in belief.sent.iter_mut().zip(&models) {
@@ -183,12 +186,38 @@ impl<'w> Past<'w> {
         }
         let mut untaken = Vec::new();
         for ((node, key), belief) in beliefs {
-            let pinned = models.iter_mut().zip(belief.is_pinned).filter(|it| it.1);
-            pinned.for_each(|(model, _)| model.pin(node, &key, None));
+            let pinned = starts.iter().map(|&end| end as usize).filter(|&end| belief.is_pinned[end]);
+            pinned.for_each(|end| models[end].pin(node, &key, None));
             let is_down = sessions.get(&(node, key.peer())).is_some_and(|it| !it.is_up);
             untaken.extend(self.account_for(&mut script, (node, key), belief, is_down));
         }
-        Trials::new(models, script, start, untaken, (work, budget))
+        Trials::new(models, script, starts, untaken, (work, budget))
+    }
+
+    /// Gives each model the inputs and the beliefs of its end.
+    fn fit_ends(
+        &self,
+        [first, last]: &mut [Model<'w>; 2],
+        script: &Script<'w>,
+        beliefs: &mut BTreeMap<At, Belief<'w>>,
+        work: &mut u64,
+    ) -> Result<(), Unfit> {
+        let nothing = Arc::default();
+        let fit = |model: &mut Model, beliefs: &mut _, end, work: &mut u64| {
+            self.silent.iter().for_each(|&node| model.limit_sends(node, Arc::clone(&nothing)));
+            script.set_up(model, end);
+            self.pin_to_logs(model, beliefs, end, work)
+        };
+        if beliefs.len() < MANY_BELIEFS {
+            return fit(first, beliefs, End::First, work).and_then(|()| fit(last, beliefs, End::Last, work));
+        }
+        let (mut at_last, mut left, before) = (beliefs.clone(), *work, *work);
+        let (one, other) = rayon::join(|| fit(first, beliefs, End::First, work), || fit(last, &mut at_last, End::Last, &mut left));
+        for (at, belief) in at_last {
+            beliefs.entry(at).or_default().is_pinned[1] = belief.is_pinned[1];
+        }
+        *work = work.checked_sub(before - left).ok_or(Unfit::TooLarge)?;
+        one.and(other)
     }
 
     /// The fleet on its notes alone, at both ends of the period. Trials will `start` from one.
