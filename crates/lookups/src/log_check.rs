@@ -304,6 +304,11 @@ impl LogCheck {
         self.cut = cut();
     }
 
+    /// Has its tasks wait for the pages that they lack, since they are too long to start again.
+    pub fn expect_long_tasks(&mut self) {
+        *self.is_wide.get_mut() = true;
+    }
+
     /// Makes a gap of all that it has not been given yet.
     pub fn cut(&mut self, cut: Cut) {
         self.cut.get_or_insert(cut);

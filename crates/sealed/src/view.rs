@@ -413,7 +413,8 @@ pub(crate) fn read_in_log_order<'i, I, T>(
     for (_, at) in items.iter().map(position).zip(0..).sorted_unstable() {
         found[at] = Some(read(&items[at])?);
     }
-    Ok(found.into_iter().flatten().collect())
+    // Unlike `flatten`, this keeps the memory.
+    Ok(found.into_iter().map_while(|it| it).collect())
 }
 
 /// The present tuples among `records` that match.

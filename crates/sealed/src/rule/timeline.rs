@@ -47,24 +47,27 @@ impl Timeline {
         }
         let listing = Listing::covering(view, &keys, span)?;
         let standing = listing.standing(view, &keys, span.start)?;
-        // The listing keeps what is read.
-        let load = |entry: &&Entry| listing.record(view, entry).map(drop);
-        read_in_log_order(&standing, |it| it.version.position, load)?;
+        let load = |entry: &&Entry| listing.record(view, entry, standing.len());
+        let mut records = read_in_log_order(&standing, |it| it.version.position, load)?;
         let changes = &listing.changes[..listing.changes_before(span.end)];
         let changes = &changes[listing.changes_before(span.start).min(changes.len())..];
-        let (mut records, mut flaw) = (Vec::with_capacity(standing.len() + changes.len()), None);
-        let mut keep = |records: &mut Vec<Record>, entry: &Entry, before| {
-            let (version, record) = (&entry.version, listing.record(view, entry)?);
+        let mut flaw = None;
+        let mut fits = |record: &Record, Entry { version, .. }: &Entry, before| {
             let fits = |it: &Event| it.present == version.live && *it.tuple.key() == *version.key;
-            match record.entry.event().is_some_and(fits) {
-                true => records.push(record.clone()),
-                false => flaw = Some(Claim::Misindexed { key: version.key.clone(), before }),
+            let fits = record.entry.event().is_some_and(fits);
+            if !fits {
+                flaw = Some(Claim::Misindexed { key: version.key.clone(), before });
             }
-            Ok(())
+            fits
         };
-        standing.into_iter().try_for_each(|entry| keep(&mut records, entry, span.start))?;
+        let mut entries = standing.iter();
+        records.retain(|record| entries.next().is_some_and(|it| fits(record, it, span.start)));
         let initial = records.len();
-        changes.iter().try_for_each(|it| keep(&mut records, it, it.version.position + 1))?;
+        records.reserve_exact(changes.len());
+        for entry in changes {
+            let record = listing.record(view, entry, changes.len())?;
+            records.extend(fits(&record, entry, entry.version.position + 1).then_some(record));
+        }
         Ok(Self::new(keys, records, initial, flaw))
     }
 

@@ -88,14 +88,17 @@ impl Listing {
         self.changes.partition_point(|change| change.version.position < position)
     }
 
-    /// One from before the listing may be a snapshot's copy.
-    pub fn record<'e>(&self, view: &View, entry: &'e Entry) -> Read<&'e Record> {
+    /// One from before the listing may be a snapshot's copy. It is kept, unless it is read `among` too many.
+    pub fn record(&self, view: &View, entry: &Entry, among: usize) -> Read<Record> {
         let position = entry.version.position;
         let read = || match position < self.from {
             true => view.log.standing(position, self.from),
             false => view.log.record(position),
         };
-        once(&entry.record, || read().map(Box::new)).map(|record| &**record)
+        if among > MAX_KEPT_ENTRIES {
+            return read();
+        }
+        once(&entry.record, || read().map(Box::new)).map(|record| Record::clone(record))
     }
 
     fn read(view: &View, keys: &Pattern, span: Range<Position>) -> Read<Arc<Self>> {
