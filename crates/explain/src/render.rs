@@ -82,6 +82,7 @@ impl Graph<'_> {
             tuples: self.held.iter().map(|(_, tuple)| self.show(tuple)).collect(),
             nodes: holders.chain(&self.members).map(|&node| roster.name(node)).collect(),
             leavers: self.leavers.clone(),
+            new_rules: self.new_rules.clone(),
             changes: changes.map(|change| self.change(change)).collect(),
             change_count: self.changes.map_or(0, |(_, found)| found.count),
             more_changes: self.changes.is_some_and(|(_, found)| found.more),

@@ -4,6 +4,7 @@
 //! that most logs were under at the time.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use inquest_log::Unread;
 use inquest_lookups::{Finding, LogQuery, Task};
@@ -189,6 +190,32 @@ impl<'w> Prover<'w> {
         }
         self.leavers = self.leavers();
         self.members.extend(self.leavers.iter().map(|(node, _)| node));
+        self.new_rules = self.rules_taken_up().unwrap_or_default();
+    }
+
+    /// The roster versions with other rules that each node came under in the window. None while a finding is wanted.
+    fn rules_taken_up(&mut self) -> Option<Vec<(NodeId, u32)>> {
+        let (cluster, scope) = (self.cluster, self.question.scope);
+        if cluster.only_program().is_some() {
+            return Some(Vec::new());
+        }
+        let times = [scope.from.minus_ms(1), scope.to];
+        let [first, last] = times.map(|time| self.votes(time));
+        let (ends, mut taken) = ([first?, last?], Vec::new());
+        for node in self.members.clone() {
+            let versions = [0, 1].map(|end| match *ends[end].get(&node)? {
+                Vote::Under(it) | Vote::AtLeast(it) | Vote::AtMost(it) => Some(it),
+                unread => {
+                    self.list_unread(&[(node, unread)], times[end]);
+                    None
+                }
+            });
+            let [Some(first), Some(last)] = versions else { continue };
+            let program = |version| cluster.program(version).map(Arc::as_ptr);
+            let later = (first..last.min(cluster.roster().version)).filter(|&it| program(it) != program(it + 1));
+            taken.extend(later.map(|before| (node, before + 1)));
+        }
+        Some(taken)
     }
 
     /// None while a finding is wanted.

@@ -83,6 +83,7 @@ pub struct Prover<'w> {
     pub held: Vec<(NodeId, &'w Tuple)>,
     pub members: Vec<NodeId>,
     pub leavers: Vec<(NodeId, Time)>,
+    pub new_rules: Vec<(NodeId, u32)>,
     /// See [`Prover::end_before_return`].
     pub ends: HashMap<NodeId, Option<Time>>,
 }
@@ -130,6 +131,7 @@ impl<'w> Prover<'w> {
             held: Vec::new(),
             members: Vec::new(),
             leavers: Vec::new(),
+            new_rules: Vec::new(),
             ends: HashMap::default(),
         }
     }

@@ -96,6 +96,9 @@ pub struct Answer {
     /// Of the members: those that are out but whose logs reach into the window, and how far their logs count.
     #[serde(skip)]
     pub leavers: Vec<(inquest_roster::NodeId, inquest_roster::Time)>,
+    /// Of the members: the roster versions with other rules that they came under in the window.
+    #[serde(skip)]
+    pub new_rules: Vec<(inquest_roster::NodeId, u32)>,
     #[serde(skip)]
     pub drawn: Drawn,
     /// The latest changes in the window, oldest first.

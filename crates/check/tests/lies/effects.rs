@@ -153,10 +153,9 @@ fn a_long_chain_is_checked_whole_with_work_in_step_with_it() {
     assert!(long < 6 * short, "{short} and {long}");
 }
 
-/// Each receive still searches the index of all sends, so a much longer chain may grow faster.
 #[test]
 fn the_work_for_a_counting_chain_grows_in_step_with_it() {
-    let [short, long] = [50, 200].map(|hops| {
+    let [short, long, longer, longest] = [50, 200, 2_000, 8_000].map(|hops| {
         let rules = format!(
             "input start(peer: node). input peer(peer: node). message ping(peer: node, n: int).
              rule first: ping(Peer, 0) :- start(Peer).
@@ -170,6 +169,49 @@ fn the_work_for_a_counting_chain_grows_in_step_with_it() {
         work_for_effects(&stage, "start(r-1)")
     });
     assert!(long < 5 * short, "the work grows faster: {short} and {long}");
+    assert!(longest < 6 * longer, "the work grows faster: {longer} and {longest}");
+}
+
+#[test]
+fn a_chain_from_a_tuple_is_not_fetched_hop_by_hop() {
+    let [short, long] = [500, 2_000].map(|hops| {
+        let mut stage = chain(hops);
+        for _ in 0..=hops / 2 {
+            pass_on(&mut stage, 2);
+            stage.close(50);
+        }
+        stage.wait(1);
+        let subject = Subject::Effects { node: id(0), pattern: Some(stage.pattern("start(r-1)")) };
+        let mut walk = stage.start(stage.question(subject));
+        let answer = walk.run(|source, request| stage.reply(source, request)).answer;
+        assert!(answer.is_clean() && answer.vertices.len() > 2 * hops, "{:?}", answer.missing);
+        (answer.stats.round_trips, walk.work())
+    });
+    assert!(long.0 < 2 * short.0 && long.1 < 6 * short.1, "{short:?} and {long:?}");
+}
+
+/// Each task that starts needs the place that the first to end had left.
+#[test]
+fn the_work_for_a_full_pool_grows_in_step_with_its_tasks() {
+    let rules = "
+        input task(n: int). input ended(n: int). choice began(n: int). derived active(n: int).
+        rule active: active(N) :- began(N), not ended(N).
+        allow begin: began(N) :- task(N), Used = count active(_), Used < 4.";
+    let [few, many] = [400, 1_600].map(|tasks| {
+        let mut stage = Stage::of(1, rules, &[]);
+        (0..tasks + 4).for_each(|it| _ = stage.put(0, &format!("task({it})")));
+        (0..4).for_each(|it| _ = stage.put(0, &format!("began({it})")));
+        stage.wait(7);
+        for task in 0..tasks {
+            stage.put(0, &format!("ended({task})"));
+            stage.put(0, &format!("began({})", task + 4));
+            stage.close(10);
+        }
+        stage.wait(1);
+        assert_eq!(effects(&stage, 0, "ended(0)").vertices.len(), 2 + 2 * tasks);
+        work_for_effects(&stage, "ended(0)")
+    });
+    assert!(many < 6 * few, "the work grows faster: {few} and {many}");
 }
 
 #[test]

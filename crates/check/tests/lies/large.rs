@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use inquest_check::{Answer, LogQuery, Question, Subject, Task, View};
 use inquest_find::{Call, Reply, Walk, serve};
 use inquest_log::{Page, PageRef, PageSet, Pages, Read};
-use inquest_roster::{Incarnation, Signer};
+use inquest_roster::{Hash, Incarnation, Signer};
 
 use crate::stage::{Reading, Stage, id, operator};
 
@@ -74,6 +74,25 @@ fn blocks_that_tasks_wait_for_change_no_answer_whatever_their_source_sends() {
             assert!(Answer { stats: usual.stats, ..other } == usual);
         }
     }
+}
+
+#[test]
+fn a_table_that_outlasts_a_reply_is_read_by_blocks() {
+    let mut stage = Stage::of(1, "input item(index: int -> text: text).", &[]);
+    for index in 0..30_000_u32 {
+        let noise = (0..3).map(|part| Hash::of_value("noise", &(index, part)).0.map(|it| format!("{it:02x}")).concat());
+        stage.put(0, &format!("item({index}, \"{}\")", String::from_iter(noise)));
+        if index % 5_000 == 0 {
+            stage.wait(1);
+        }
+    }
+    stage.wait(2);
+    let question = stage.question(Subject::Get { node: id(0), pattern: stage.pattern("item") });
+    let (_, answer, waits) = ask_waiting(&stage, &question, |_| {});
+    assert!(answer.is_clean() && answer.tuples.len() == 30_000 && waits > 0, "{waits}");
+    assert_eq!(answer.stats.round_trips as usize, 1 + waits);
+    let (_, unserved, _) = ask_waiting(&stage, &question, |reply| reply.pages.clear());
+    assert!(Answer { stats: answer.stats, ..unserved } == answer);
 }
 
 #[test]

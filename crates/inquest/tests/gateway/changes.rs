@@ -113,6 +113,23 @@ fn an_instant_has_as_many_changes_as_were_logged_in_it() {
     assert_eq!(count(reply["time"].as_str().unwrap()), 2);
 }
 
+#[test]
+fn a_change_of_the_rules_is_listed_with_the_inputs() {
+    let (cluster, _) = routed();
+    let (file, before) = (cluster.dir().join("next.rules"), Time::now().to_string());
+    std::fs::write(&file, inquest_rules::STANDARD.replace("< 128", "< 100")).unwrap();
+    cluster.ask(&["roster", "rules", file.to_str().unwrap()]).ok();
+    let changes = |words: &[&str]| cluster.ask(&[&["changes"], words].concat()).ok().json();
+    let is_everywhere = |it: Value| it["new_rules"] == json!([{ "version": 1, "nodes": it["nodes_counted"] }]);
+    eventually("new rules", || is_everywhere(changes(&["--from", &before])));
+    let after = Time::now().to_string();
+    let at_one = changes(&["--from", &before, "--node", "r-1"]);
+    assert!(at_one["notes"].to_string().contains("1 node took up those of roster version 1"), "{at_one}");
+    for other in [&["--to", &before][..], &["--from", &after], &["route", "--from", &before]] {
+        assert_eq!(changes(other)["new_rules"], Value::Null, "{other:?}");
+    }
+}
+
 /// By the kernel's count of the bytes that the node reads.
 #[cfg(target_os = "linux")]
 #[test]

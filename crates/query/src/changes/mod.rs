@@ -27,7 +27,7 @@ use itertools::Itertools;
 use jiff::Zoned;
 use tokio::time::{Instant, timeout_at};
 
-pub use self::report::{ChangedKey, ChangedTuple, Changes};
+pub use self::report::{ChangedKey, ChangedTuple, Changes, NewRules};
 use crate::dating::read_in_cluster_time;
 use crate::{AskError, Asker, BadQuery, Query, Source, default_start, spelling};
 
@@ -63,6 +63,7 @@ struct Tally {
     counts: BTreeMap<NodeId, NodeCounts>,
     gaps: Gaps,
     leavers: Leavers,
+    new_rules: Vec<NewRules>,
     /// A key whose sum is not known may have changed this often, so no lesser one is ranked.
     least_ranked: u64,
     /// Whether each count that was checked is the sealed log's.
@@ -71,6 +72,17 @@ struct Tally {
 
 /// The nodes that left during the window, and how far their logs count.
 type Leavers = BTreeMap<NodeId, Time>;
+
+/// What the logs prove of the nodes in a window.
+#[derive(Default)]
+struct Members {
+    /// Those to count at.
+    nodes: Vec<NodeId>,
+    leavers: Leavers,
+    /// For each that has not sealed all of its time in the window.
+    gaps: Gaps,
+    new_rules: Vec<NewRules>,
+}
 
 struct NodeCounts {
     /// The node itself, or a witness that stood in for it.
@@ -139,6 +151,10 @@ impl ChangesQuestion {
             scope: Scope { from: window.from.min(earlier), ..window },
             names_clock: false,
         }
+    }
+
+    fn is_about_all_inputs(&self) -> bool {
+        self.tuple == "_"
     }
 
     /// What the feeds may have missed, if any of the keys are observed.
@@ -216,12 +232,12 @@ pub(crate) async fn count(asker: &Asker, question: &ChangesQuestion) -> Result<C
     let stalled = Time::now().ms_since(seal.time()) > 10_000;
     Verifier::new(asker.cluster(), seal.clone(), question.held())
         .map_err(|refused| AskError::Refused { refused, stalled })?;
-    let (nodes, leavers, mut gaps) = members(asker, &seal, question).await?;
+    let Members { nodes, leavers, mut gaps, new_rules } = members(asker, &seal, question).await?;
     let mut tally = gather::gather(asker, &seal, question, nodes, &leavers).await;
     tally.gaps.extend(question.gaps(&asker.cluster(), unseen));
     tally.gaps.retain(|node, _| gaps.get(node).is_none_or(|&(_, retry)| retry));
     gaps.append(&mut tally.gaps);
-    (tally.gaps, tally.leavers) = (gaps, leavers.clone());
+    (tally.gaps, tally.leavers, tally.new_rules) = (gaps, leavers.clone(), new_rules);
     let table = asker.cluster().latest_program().table(question.pattern.table()).map(|it| it.kind);
     tally.is_local = table == Some(Kind::Input);
     tally.prove_leaders(asker, question.scope).await;
@@ -236,19 +252,19 @@ pub(crate) async fn count(asker: &Asker, question: &ChangesQuestion) -> Result<C
     Ok(tally.report(question, &cluster, seal))
 }
 
-/// The nodes to count at, and a gap for each that has not sealed all of its time in the window.
 async fn members(
     asker: &Asker,
     seal: &Certified,
     question: &ChangesQuestion,
-) -> Result<(Vec<NodeId>, Leavers, Gaps), AskError> {
+) -> Result<Members, AskError> {
     let (cluster, scope) = (asker.cluster(), question.scope);
     let is_sealed = |node| seal.row(node).is_some_and(|row| row.head.body.closed >= scope.to);
     let is_constant = |node| cluster.rosters().versions().all(|roster| roster.is_active(node));
-    if let Some(node) = question.node.filter(|&node| is_sealed(node) && is_constant(node))
+    let lists_rules = question.is_about_all_inputs() && cluster.only_program().is_none();
+    if let Some(node) = question.node.filter(|&node| is_sealed(node) && is_constant(node) && !lists_rules)
         && !asker.may_lack_writes(node, seal).await
     {
-        return Ok((vec![node], Leavers::new(), Gaps::new()));
+        return Ok(Members { nodes: vec![node], ..Members::default() });
     }
     let answer = asker.members(seal, scope).await?;
     let nodes: Vec<_> =
@@ -272,7 +288,10 @@ async fn members(
             gaps.entry(node).or_insert((reason, false));
         }
     }
-    Ok((nodes, leavers, gaps))
+    let taken = answer.new_rules.into_iter().filter(|it| lists_rules && question.node.is_none_or(|node| node == it.0));
+    let new_rules = taken.counts_by(|(_, version)| version).into_iter().sorted();
+    let new_rules = new_rules.map(|(version, nodes)| NewRules { version, nodes }).collect();
+    Ok(Members { nodes, leavers, gaps, new_rules })
 }
 
 impl Asker {

@@ -12,13 +12,15 @@ use itertools::Itertools;
 use tokio::time::timeout;
 
 use super::report::command;
-use super::{ChangedKey, ChangedTuple, Changes, ChangesQuestion, PROVEN, RESET, SealedCount};
+use super::{ChangedKey, ChangedTuple, Changes, ChangesQuestion, NewRules, PROVEN, RESET, SealedCount};
 use crate::Source;
 
 /// A correct gateway proves the counts of a few leaders, and of those that take a liar's place.
 const MAX_CLAIMS: usize = 4 * PROVEN;
 /// The gateway has just read the same pages.
 const PROOF_WAIT: Duration = Duration::from_secs(5);
+const PASSED_ON: &str =
+    "the gateway passed these counts on, and only those marked as verified were checked here";
 
 /// That a key changed so often at a node.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -64,9 +66,7 @@ impl Changes {
             keys: self.keys.iter().map(key).collect::<Option<_>>()?,
             tuples: self.tuples.iter().map(tuple).collect::<Option<_>>()?,
             command: command(&typed),
-            notes: vec![
-                "the gateway passed these counts on, and only those marked as verified were checked here".into(),
-            ],
+            notes: self.new_rules.iter().map(NewRules::note).chain([PASSED_ON.to_owned()]).collect(),
             question: asked,
             ..self
         })

@@ -30,12 +30,22 @@ pub struct Changes {
     /// The nodes whose logs were counted, and those of them at which something changed.
     pub nodes_counted: usize,
     pub nodes_changed: usize,
+    /// If all inputs are asked about.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub new_rules: Vec<NewRules>,
     pub missing: Vec<Gap>,
     pub seal: SealUsed,
     /// The command that repeats the question.
     pub command: String,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub notes: Vec<String>,
+}
+
+/// A roster version that changed the rules, and how many nodes came under it in the window.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NewRules {
+    pub version: u32,
+    pub nodes: usize,
 }
 
 /// One key at one node.
@@ -127,7 +137,8 @@ impl Tally {
                 roster: cluster.rosters().fingerprint().to_string(),
             },
             command: command(&asked),
-            notes: Vec::new(),
+            notes: self.new_rules.iter().map(NewRules::note).collect(),
+            new_rules: self.new_rules.clone(),
             question: question.asked(cluster),
         }
     }
@@ -164,6 +175,14 @@ impl ChangesQuestion {
             lookback_ms: self.scope.lookback_ms,
             ..Asked::default()
         }
+    }
+}
+
+impl NewRules {
+    pub(super) fn note(&self) -> String {
+        let Self { version, nodes } = self;
+        let nodes = if *nodes == 1 { "1 node".to_owned() } else { format!("{nodes} nodes") };
+        format!("the rules changed in this window: {nodes} took up those of roster version {version}")
     }
 }
 
