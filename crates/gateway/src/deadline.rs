@@ -38,7 +38,7 @@ mod tests {
 
     use super::*;
     use crate::Limits;
-    use crate::admission::Admission;
+    use crate::admission::{Admission, Kind};
 
     #[tokio::test(start_paused = true)]
     async fn a_request_is_answered_just_under_the_deadline_and_refused_just_over_it() {
@@ -50,7 +50,7 @@ mod tests {
             let admission = Arc::new(Admission::new(Limits { running: 1, waiting: 0 }));
             let (shared, started) = (admission.clone(), Instant::now());
             let handler = move || async move {
-                let _turn = shared.take_turn(shared.enter().unwrap()).await.unwrap();
+                let _turn = shared.take_turn(shared.enter().unwrap(), Kind::Pointed).await.unwrap();
                 sleep(work).await;
             };
             let routes = Router::new().route("/", get(handler)).route_layer(from_fn(enforce));

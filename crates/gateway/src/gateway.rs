@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::SetOnce;
 
-use crate::admission::{Admission, Place};
+use crate::admission::{Admission, Kind, Place};
 use crate::outbox::Outboxes;
 use crate::relay::Relaying;
 use crate::server::TurnedAway;
@@ -123,7 +123,7 @@ impl Gateway {
 
     /// Runs other work for a client under the same limits as a question.
     pub async fn in_turn<T>(&self, work: impl Future<Output = T>) -> Result<T, Problem> {
-        let _place = self.admit(async {}).await?;
+        let _place = self.admit(Kind::Pointed, async {}).await?;
         Ok(work.await)
     }
 
@@ -150,7 +150,7 @@ impl Gateway {
         outlet: Option<Arc<dyn Outlet>>,
     ) -> Result<Arc<Inquiry>, Problem> {
         progress.lock().is_waiting = true;
-        let place = self.admit(self.await_seal(&question)).await?;
+        let place = self.admit(Kind::of(&question.subject), self.await_seal(&question)).await?;
         let (started, grown) = (Instant::now(), SetOnce::new());
         let watch = |stage: Stage| {
             *progress.lock() = stage;
@@ -175,10 +175,10 @@ impl Gateway {
     }
 
     /// `first` runs in the queue, so that waiting for a seal keeps no other question from walking.
-    async fn admit(&self, first: impl Future<Output = ()>) -> Result<Place, Problem> {
+    async fn admit(&self, kind: Kind, first: impl Future<Output = ()>) -> Result<Place, Problem> {
         let place = self.admission.enter()?;
         first.await;
-        self.admission.take_turn(place).await
+        self.admission.take_turn(place, kind).await
     }
 
     async fn await_seal(&self, question: &Question) {
