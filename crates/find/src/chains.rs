@@ -30,19 +30,32 @@ struct Visits {
 
 impl Chains {
     /// The walk comes to a node for a message that was `sent` then. Gives what to prefetch of its `table`.
-    pub fn visit(&mut self, node: NodeId, table: Pattern, sent: Time, end: Time) -> Option<LogQuery> {
+    pub fn visit(
+        &mut self,
+        node: NodeId,
+        table: Pattern,
+        sent: Time,
+        end: Time,
+    ) -> Option<LogQuery> {
         let new = || Visits { first: sent, covered: sent, later: Vec::new() };
-        let Visits { first, covered, later } = self.0.entry((node, table.table())).or_insert_with(new);
+        let Visits { first, covered, later } =
+            self.0.entry((node, table.table())).or_insert_with(new);
         if sent <= later.last().copied().unwrap_or(*covered) {
             return None;
         }
         later.push(sent);
         let took = sent.ms_since(later[0]);
         (later.len() as u64 > VISITS).then(|| {
-            let most = (AHEAD.saturating_mul(sent.ms_since(*first)).saturating_mul(SLACK * VISITS) / took).min(MAX_RECEIVES);
-            *covered = sent.plus_ms(most.saturating_mul(took) / (SLACK * VISITS)).min(end).max(sent);
+            let most = (AHEAD.saturating_mul(sent.ms_since(*first)).saturating_mul(SLACK * VISITS)
+                / took)
+                .min(MAX_RECEIVES);
+            *covered =
+                sent.plus_ms(most.saturating_mul(took) / (SLACK * VISITS)).min(end).max(sent);
             later.clear();
-            LogQuery::Receives(Box::new(Window { keys: table, from: sent, to: *covered }), most as u32)
+            LogQuery::Receives(
+                Box::new(Window { keys: table, from: sent, to: *covered }),
+                most as u32,
+            )
         })
     }
 }

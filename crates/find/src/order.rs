@@ -49,7 +49,8 @@ pub(crate) struct Next {
 impl Order {
     pub fn sort(&mut self, found: Vec<FollowUp>, round_trips: u32, verifier: &Verifier) -> Next {
         let mut next = Next::default();
-        let is_narrow = found.iter().filter(|it| matches!(it.1, LogQuery::Arrival { .. })).count() <= NARROW;
+        let is_narrow =
+            found.iter().filter(|it| matches!(it.1, LogQuery::Arrival { .. })).count() <= NARROW;
         for (node, query) in found {
             if query.only_confirms() {
                 self.held.extend((!is_needless(node, &query, verifier)).then_some((node, query)));
@@ -94,7 +95,10 @@ impl Order {
 
     /// For effects that no family covers.
     fn rest_of_chain(&mut self, met: &Met, verifier: &Verifier) -> Option<LogQuery> {
-        let (Wanted::Since(sent), program) = (met.wanted, verifier.cluster().latest_program()) else { return None };
+        let (Wanted::Since(sent), program) = (met.wanted, verifier.cluster().latest_program())
+        else {
+            return None;
+        };
         let column = Family::column_of(program, &met.message, met.wanted);
         if column.and_then(|it| self.covered.get(&it)).is_some() {
             return None;

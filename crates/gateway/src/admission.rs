@@ -162,7 +162,10 @@ mod tests {
         assert_eq!((admission.running(), admission.waiting()), (1, 1));
         assert_eq!(admission.enter().err().unwrap().cause, Cause::Busy);
 
-        assert_eq!(admission.take_turn(second, Kind::Pointed).await.err().unwrap().cause, Cause::Busy);
+        assert_eq!(
+            admission.take_turn(second, Kind::Pointed).await.err().unwrap().cause,
+            Cause::Busy
+        );
         let third = admission.take_turn(admission.enter().unwrap(), Kind::Pointed);
         let (third, ()) = tokio::join!(third, async { drop(first) });
         assert_eq!((admission.running(), admission.waiting()), (1, 0));
@@ -172,7 +175,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_burst_of_listings_holds_up_no_pointed_question() {
-        let (limits, usage) = (Limits { running: 256, waiting: 1_024 }, Usage::new(4, || Duration::ZERO));
+        let (limits, usage) =
+            (Limits { running: 256, waiting: 1_024 }, Usage::new(4, || Duration::ZERO));
         let admission = &Admission::on(limits, || Cores::new(4, || usize::MAX), usage);
         let ask = async |kind, delay| {
             tokio::time::sleep(delay).await;
@@ -182,7 +186,8 @@ mod tests {
             tokio::time::sleep(Duration::from_secs(1)).await;
             waited
         };
-        let listings = futures_util::future::join_all((0..50).map(|_| ask(Kind::Listing, Duration::ZERO)));
+        let listings =
+            futures_util::future::join_all((0..50).map(|_| ask(Kind::Listing, Duration::ZERO)));
         let (listings, pointed) = tokio::join!(listings, ask(Kind::Pointed, LOOK_AGAIN));
         assert!(listings[49] > Duration::from_secs(5) && pointed.is_zero(), "{pointed:?}");
     }
@@ -197,7 +202,8 @@ mod tests {
         let ask = async |number: u32| {
             tokio::time::sleep(number * Duration::from_millis(20)).await;
             let came = Instant::now();
-            let Ok(_turn) = admission.take_turn(admission.enter().unwrap(), Kind::Pointed).await else {
+            let Ok(_turn) = admission.take_turn(admission.enter().unwrap(), Kind::Pointed).await
+            else {
                 return Some(came.elapsed());
             };
             tokio::time::sleep(Duration::from_millis(500)).await;
@@ -225,7 +231,8 @@ mod tests {
         let _first = admission.take_turn(admission.enter().unwrap(), Kind::Pointed).await.unwrap();
         let (large, came) = (admission.enter_large().unwrap(), Instant::now());
         let small = async {
-            let refusal = admission.take_turn(admission.enter().unwrap(), Kind::Pointed).await.err().unwrap();
+            let refusal =
+                admission.take_turn(admission.enter().unwrap(), Kind::Pointed).await.err().unwrap();
             (refusal.cause, came.elapsed())
         };
         let ending = async {

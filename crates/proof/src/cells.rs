@@ -97,7 +97,11 @@ impl<'w> Prover<'w> {
         let places = (first..self.vertices.len()).filter_map(place).sorted_unstable().collect_vec();
         // A graph that is yet to grow would have other cells in the next try. But the last few effects of
         // very many alter only their own blocks.
-        let few = if self.forward && places.len() >= MANY_STEPS { places.len() / STEPS_PER_LACK } else { 0 };
+        let few = if self.forward && places.len() >= MANY_STEPS {
+            places.len() / STEPS_PER_LACK
+        } else {
+            0
+        };
         if self.wanted.iter().filter(|(_, task)| task.adds_vertices()).nth(few).is_some() {
             return self
                 .cells

@@ -212,7 +212,8 @@ impl<'w> Prover<'w> {
             });
             let [Some(first), Some(last)] = versions else { continue };
             let program = |version| cluster.program(version).map(Arc::as_ptr);
-            let later = (first..last.min(cluster.roster().version)).filter(|&it| program(it) != program(it + 1));
+            let later = (first..last.min(cluster.roster().version))
+                .filter(|&it| program(it) != program(it + 1));
             taken.extend(later.map(|before| (node, before + 1)));
         }
         Some(taken)

@@ -34,7 +34,9 @@ impl Bridges {
         rows: Rows,
     ) -> Vec<Pattern> {
         program.affected_with(me, event, |rule, bound, env| {
-            if let Some(head) = is_one_of_many.then(|| computed_head(program, rule, bound, env)).flatten() {
+            if let Some(head) =
+                is_one_of_many.then(|| computed_head(program, rule, bound, env)).flatten()
+            {
                 return Some(vec![head]);
             }
             let gives_key = |atom: &&Atom| {
@@ -81,7 +83,8 @@ fn computed_head(program: &Program, rule: &Rule, mut bound: Slots, env: &Env) ->
             bound |= gives;
         }
     }
-    (rule.head.given(bound) & key == key).then(|| rule.head.pattern(program.table_at(rule.head.space), key, env))
+    (rule.head.given(bound) & key == key)
+        .then(|| rule.head.pattern(program.table_at(rule.head.space), key, env))
 }
 
 fn index(program: &Program, atom: &Atom, given: u32, rows: Vec<Tuple>) -> Index {

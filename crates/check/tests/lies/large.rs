@@ -80,7 +80,9 @@ fn blocks_that_tasks_wait_for_change_no_answer_whatever_their_source_sends() {
 fn a_table_that_outlasts_a_reply_is_read_by_blocks() {
     let mut stage = Stage::of(1, "input item(index: int -> text: text).", &[]);
     for index in 0..30_000_u32 {
-        let noise = (0..3).map(|part| Hash::of_value("noise", &(index, part)).0.map(|it| format!("{it:02x}")).concat());
+        let noise = (0..3).map(|part| {
+            Hash::of_value("noise", &(index, part)).0.map(|it| format!("{it:02x}")).concat()
+        });
         stage.put(0, &format!("item({index}, \"{}\")", String::from_iter(noise)));
         if index % 5_000 == 0 {
             stage.wait(1);

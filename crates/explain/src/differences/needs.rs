@@ -203,12 +203,17 @@ impl<'w> Graph<'w> {
         let came = records.iter().filter_map(|&(node, it)| Some((held(node, it)?, moment(it))));
         let mut tuples = HashMap::<_, Vec<_>>::default();
         for (held, came) in came.into_grouping_map().min() {
-            tuples.entry((held.0, held.1.key())).or_default().push(Tried { held, came, has_settled: false });
+            tuples.entry((held.0, held.1.key())).or_default().push(Tried {
+                held,
+                came,
+                has_settled: false,
+            });
         }
         let mut comparison = Comparison { trials, sources, unmoved: tuples };
 
         // Messages that no change accounts for come last, and may have come at any time.
-        let (mut passes, mut unmoved) = ([dated, all].map(|_| comparison.pass()), HashMap::default());
+        let (mut passes, mut unmoved) =
+            ([dated, all].map(|_| comparison.pass()), HashMap::default());
         let choices = records.iter().filter(|&&(node, it)| held(node, it).is_none());
         for &(node, choice) in choices.sorted_by_key(|it| it.1.time) {
             if comparison.allows_anyway(&mut passes, node, choice)? {
@@ -217,9 +222,12 @@ impl<'w> Graph<'w> {
         }
         // Most that need the input do so when they come.
         let firsts = moments.into_iter().map(|it| (0, it)).chain((1..).zip(own + 1..=dated));
-        let mut passes = [dated, all].into_iter().dedup().map(|end| (end, comparison.pass())).collect_vec();
+        let mut passes =
+            [dated, all].into_iter().dedup().map(|end| (end, comparison.pass())).collect_vec();
         for (count, first) in firsts.unique_by(|it| it.1) {
-            if comparison.unmoved.is_empty() || LATER.is_exceeded_by(count, self.cluster, &mut past.limits) {
+            if comparison.unmoved.is_empty()
+                || LATER.is_exceeded_by(count, self.cluster, &mut past.limits)
+            {
                 break;
             }
             for (end, pass) in &mut passes {
@@ -240,12 +248,20 @@ impl<'w> Graph<'w> {
 
 impl<'w> Comparison<'w> {
     fn pass(&self) -> Pass<'w> {
-        Pass { sweeps: self.sources.iter().map(|_| Sweep::default()).collect(), put_off: BTreeSet::new() }
+        Pass {
+            sweeps: self.sources.iter().map(|_| Sweep::default()).collect(),
+            put_off: BTreeSet::new(),
+        }
     }
 
     /// Whether the rules would have allowed a choice without the sources. The second of the `passes` has the
     /// messages that no change accounts for.
-    fn allows_anyway(&mut self, passes: &mut [Pass<'w>; 2], node: NodeId, choice: &Record) -> Result<bool, Unfit> {
+    fn allows_anyway(
+        &mut self,
+        passes: &mut [Pass<'w>; 2],
+        node: NodeId,
+        choice: &Record,
+    ) -> Result<bool, Unfit> {
         let (mut later, [pass, other]) = (self.trials.since_record(node, choice), passes);
         let mut sweeps = &mut pass.sweeps;
         // Those may have come before it.
@@ -276,13 +292,20 @@ impl<'w> Comparison<'w> {
             due.into_iter().filter(|it| stands(model, it)).collect_vec()
         })?;
         let mut has_moved = vec![false; standing.len()];
-        for (sweep, undone) in pass.sweeps.iter_mut().zip(&undone).skip(1).filter(|_| !standing.is_empty()) {
+        for (sweep, undone) in
+            pass.sweeps.iter_mut().zip(&undone).skip(1).filter(|_| !standing.is_empty())
+        {
             self.trials.along(sweep, undone, |model| {
-                standing.iter().zip(&mut has_moved).for_each(|(it, has_moved)| *has_moved |= !stands(model, it));
+                standing
+                    .iter()
+                    .zip(&mut has_moved)
+                    .for_each(|(it, has_moved)| *has_moved |= !stands(model, it));
             })?;
         }
         for (held, has_moved) in standing.into_iter().zip(has_moved) {
-            let Entry::Occupied(mut tuples) = self.unmoved.entry((held.0, held.1.key())) else { continue };
+            let Entry::Occupied(mut tuples) = self.unmoved.entry((held.0, held.1.key())) else {
+                continue;
+            };
             tuples.get_mut().retain_mut(|it| {
                 it.has_settled |= it.held == held;
                 !(has_moved && it.held == held)
@@ -295,12 +318,23 @@ impl<'w> Comparison<'w> {
     }
 
     /// Moves a pass on, and gives the tuples to compare there. The others would come out as they last did.
-    fn due(&mut self, pass: &mut Pass<'w>, undone: &[Set], now: usize) -> Result<Vec<Held<'w>>, Unfit> {
+    fn due(
+        &mut self,
+        pass: &mut Pass<'w>,
+        undone: &[Set],
+        now: usize,
+    ) -> Result<Vec<Held<'w>>, Unfit> {
         let mut changed = Some(Vec::new());
         for (sweep, undone) in pass.sweeps.iter_mut().zip(undone) {
-            changed = changed.zip(self.trials.advance(sweep, undone)?).map(|(all, more)| [all, more].concat());
+            changed = changed
+                .zip(self.trials.advance(sweep, undone)?)
+                .map(|(all, more)| [all, more].concat());
         }
-        let own_key = |it: &Changed| self.unmoved.get(&(it.node, it.key.key())).map(|tuples| (it.node, tuples[0].held.1.key()));
+        let own_key = |it: &Changed| {
+            self.unmoved
+                .get(&(it.node, it.key.key()))
+                .map(|tuples| (it.node, tuples[0].held.1.key()))
+        };
         let mut keys = match &changed {
             Some(changed) => changed.iter().filter_map(own_key).collect_vec(),
             None => self.unmoved.keys().copied().collect(),

@@ -364,9 +364,11 @@ impl<'w> Trials<'w> {
         ends.rotate_left(starts[0] as usize);
         trials.bases.clear();
         // Where all trials are cheap they set out from one state, so that their order cannot matter.
-        for (model, end) in
-            ends.into_iter().take(if is_unique || budget - work_left > HEAVY_WORK { starts.len() } else { 1 })
-        {
+        for (model, end) in ends.into_iter().take(if is_unique || budget - work_left > HEAVY_WORK {
+            starts.len()
+        } else {
+            1
+        }) {
             trials.set_out(model, end)?;
         }
         Ok(trials)
@@ -474,7 +476,12 @@ impl<'w> Trials<'w> {
     }
 
     /// The same, as a part of a sweep if there is one.
-    pub fn allows_along(&mut self, sweep: Option<&mut Sweep<'w>>, undone: &Set, (node, choice): (NodeId, &Record)) -> Result<bool, Unfit> {
+    pub fn allows_along(
+        &mut self,
+        sweep: Option<&mut Sweep<'w>>,
+        undone: &Set,
+        (node, choice): (NodeId, &Record),
+    ) -> Result<bool, Unfit> {
         let (tuple, allowed) = (&choice.entry.event().ok_or(Unfit::Unlike)?.tuple, self.work_left);
         let mut left = allowed;
         let mut allows = |model: &Model| model.allows(node, tuple, &mut left);

@@ -58,10 +58,16 @@ impl Graph<'_> {
     /// Where very many instants have the same keys, one span takes their place. Each would read all those keys.
     fn join_instants(&mut self, wide: &mut Vec<Span>) {
         let is_instant = |it: &Span| it.1.from == it.1.to;
-        let instants = wide.iter().filter(|it| is_instant(it)).map(|(node, it, at)| ((*node, it.keys.clone()), (it.from, *at)));
-        let many = instants.into_group_map().into_iter().filter(|(_, times)| times.len() >= MANY_INSTANTS);
+        let instants = wide
+            .iter()
+            .filter(|it| is_instant(it))
+            .map(|(node, it, at)| ((*node, it.keys.clone()), (it.from, *at)));
+        let many =
+            instants.into_group_map().into_iter().filter(|(_, times)| times.len() >= MANY_INSTANTS);
         for ((node, keys), times) in many.sorted() {
-            let Some(((from, at), (to, _))) = times.into_iter().minmax().into_option() else { continue };
+            let Some(((from, at), (to, _))) = times.into_iter().minmax().into_option() else {
+                continue;
+            };
             let window = Window { keys, from, to };
             if self.may_pass(node, &window) {
                 wide.retain(|it| !(is_instant(it) && it.0 == node && it.1.keys == window.keys));

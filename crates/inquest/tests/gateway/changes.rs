@@ -120,14 +120,18 @@ fn a_change_of_the_rules_is_listed_with_the_inputs() {
     std::fs::write(&file, inquest_rules::STANDARD.replace("< 128", "< 100")).unwrap();
     cluster.ask(&["roster", "rules", file.to_str().unwrap()]).ok();
     let changes = |words: &[&str]| cluster.ask(&[&["changes"], words].concat()).ok().json();
-    let is_everywhere = |it: &Value| it["new_rules"] == json!([{ "version": 1, "nodes": it["nodes_counted"] }]);
+    let is_everywhere =
+        |it: &Value| it["new_rules"] == json!([{ "version": 1, "nodes": it["nodes_counted"] }]);
     eventually(|| {
         let all = changes(&["--from", &before]);
         is_everywhere(&all).then_some(()).ok_or_else(|| all.to_string())
     });
     let after = Time::now().to_string();
     let at_one = changes(&["--from", &before, "--node", "r-1"]);
-    assert!(at_one["notes"].to_string().contains("1 node took up those of roster version 1"), "{at_one}");
+    assert!(
+        at_one["notes"].to_string().contains("1 node took up those of roster version 1"),
+        "{at_one}"
+    );
     for other in [&["--to", &before][..], &["--from", &after], &["route", "--from", &before]] {
         assert_eq!(changes(other)["new_rules"], Value::Null, "{other:?}");
     }

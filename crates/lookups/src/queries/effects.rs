@@ -168,10 +168,17 @@ impl Effects {
         Ok(Self { records, ..Self::default() })
     }
 
-    pub(super) fn receives(view: &View, Window { keys, from, to }: &Window, most: u32) -> Read<Self> {
+    pub(super) fn receives(
+        view: &View,
+        Window { keys, from, to }: &Window,
+        most: u32,
+    ) -> Read<Self> {
         let [start, end] = [from, to].map(|&it| view.position_after(it.min(view.head.body.closed)));
         let found = versions(view, keys, start?..end?, MAX_VERSIONS.min(most as usize))?.whole();
-        Ok(Self { records: found.iter().flatten().map(|it| it.position).collect(), ..Self::default() })
+        Ok(Self {
+            records: found.iter().flatten().map(|it| it.position).collect(),
+            ..Self::default()
+        })
     }
 }
 

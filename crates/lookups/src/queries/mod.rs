@@ -499,7 +499,9 @@ impl LogQuery {
             &Self::Block(number) => {
                 view.log.visit_block(number).map(|()| Finding::Position(None))?
             }
-            Self::Receives(window, most) => Finding::Effects(Effects::receives(view, window, *most)?),
+            Self::Receives(window, most) => {
+                Finding::Effects(Effects::receives(view, window, *most)?)
+            }
             Self::Sends => Finding::Effects(Effects::sends(view, scope)?),
             Self::Arrival { message, time } => {
                 Finding::Position(effects::arrival(view, scope, message, *time, closed)?)

@@ -261,7 +261,8 @@ async fn members(
     let is_sealed = |node| seal.row(node).is_some_and(|row| row.head.body.closed >= scope.to);
     let is_constant = |node| cluster.rosters().versions().all(|roster| roster.is_active(node));
     let lists_rules = question.is_about_all_inputs() && cluster.only_program().is_none();
-    if let Some(node) = question.node.filter(|&node| is_sealed(node) && is_constant(node) && !lists_rules)
+    if let Some(node) =
+        question.node.filter(|&node| is_sealed(node) && is_constant(node) && !lists_rules)
         && !asker.may_lack_writes(node, seal).await
     {
         return Ok(Members { nodes: vec![node], ..Members::default() });
@@ -288,7 +289,10 @@ async fn members(
             gaps.entry(node).or_insert((reason, false));
         }
     }
-    let taken = answer.new_rules.into_iter().filter(|it| lists_rules && question.node.is_none_or(|node| node == it.0));
+    let taken = answer
+        .new_rules
+        .into_iter()
+        .filter(|it| lists_rules && question.node.is_none_or(|node| node == it.0));
     let new_rules = taken.counts_by(|(_, version)| version).into_iter().sorted();
     let new_rules = new_rules.map(|(version, nodes)| NewRules { version, nodes }).collect();
     Ok(Members { nodes, leavers, gaps, new_rules })

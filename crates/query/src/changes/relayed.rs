@@ -12,7 +12,9 @@ use itertools::Itertools;
 use tokio::time::timeout;
 
 use super::report::command;
-use super::{ChangedKey, ChangedTuple, Changes, ChangesQuestion, NewRules, PROVEN, RESET, SealedCount};
+use super::{
+    ChangedKey, ChangedTuple, Changes, ChangesQuestion, NewRules, PROVEN, RESET, SealedCount,
+};
 use crate::Source;
 
 /// A correct gateway proves the counts of a few leaders, and of those that take a liar's place.
@@ -66,7 +68,12 @@ impl Changes {
             keys: self.keys.iter().map(key).collect::<Option<_>>()?,
             tuples: self.tuples.iter().map(tuple).collect::<Option<_>>()?,
             command: command(&typed),
-            notes: self.new_rules.iter().map(NewRules::note).chain([PASSED_ON.to_owned()]).collect(),
+            notes: self
+                .new_rules
+                .iter()
+                .map(NewRules::note)
+                .chain([PASSED_ON.to_owned()])
+                .collect(),
             question: asked,
             ..self
         })

@@ -182,7 +182,9 @@ impl NewRules {
     pub(super) fn note(&self) -> String {
         let Self { version, nodes } = self;
         let nodes = if *nodes == 1 { "1 node".to_owned() } else { format!("{nodes} nodes") };
-        format!("the rules changed in this window: {nodes} took up those of roster version {version}")
+        format!(
+            "the rules changed in this window: {nodes} took up those of roster version {version}"
+        )
     }
 }
 

@@ -35,7 +35,8 @@ impl KeySet {
 
     /// Its patterns, but for those that lie within another.
     pub(super) fn widest(&self) -> impl Iterator<Item = &Pattern> {
-        let is_within = |keys: &Pattern| self.under(keys.prefix()).any(|it| it != keys && covers(it, keys));
+        let is_within =
+            |keys: &Pattern| self.under(keys.prefix()).any(|it| it != keys && covers(it, keys));
         self.patterns().filter(move |keys| !is_within(keys))
     }
 

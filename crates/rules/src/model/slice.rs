@@ -49,7 +49,8 @@ impl<'p> Slice<'p> {
     pub fn new(versions: &[&'p Program], asked: &[Pattern]) -> Self {
         let keys = vec![Vec::new(); 256];
         let (index, worked_out, shape, narrow, is_layered) = Default::default();
-        let mut slice = Self { versions: Vec::new(), keys, index, worked_out, shape, narrow, is_layered };
+        let mut slice =
+            Self { versions: Vec::new(), keys, index, worked_out, shape, narrow, is_layered };
         let mut queue = Vec::from_iter(asked.iter().map(|keys| (keys.clone(), true)));
         let (mut seen, env) = (BTreeSet::new(), &mut Env::default());
         while let Some((keys, is_asked)) = queue.pop() {
@@ -103,7 +104,9 @@ impl<'p> Slice<'p> {
     pub fn is_layered(&self) -> bool {
         *self.is_layered.get_or_init(|| {
             let programs = Vec::from_iter(self.programs());
-            !self.worked_out().any(|space| Program::is_recursive_among(&programs, TableId(space / 2)))
+            !self
+                .worked_out()
+                .any(|space| Program::is_recursive_among(&programs, TableId(space / 2)))
         })
     }
 

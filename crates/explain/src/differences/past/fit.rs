@@ -186,7 +186,8 @@ impl<'w> Past<'w> {
         }
         let mut untaken = Vec::new();
         for ((node, key), belief) in beliefs {
-            let pinned = starts.iter().map(|&end| end as usize).filter(|&end| belief.is_pinned[end]);
+            let pinned =
+                starts.iter().map(|&end| end as usize).filter(|&end| belief.is_pinned[end]);
             pinned.for_each(|end| models[end].pin(node, &key, None));
             let is_down = sessions.get(&(node, key.peer())).is_some_and(|it| !it.is_up);
             untaken.extend(self.account_for(&mut script, (node, key), belief, is_down));
@@ -209,10 +210,14 @@ impl<'w> Past<'w> {
             self.pin_to_logs(model, beliefs, end, work)
         };
         if beliefs.len() < MANY_BELIEFS {
-            return fit(first, beliefs, End::First, work).and_then(|()| fit(last, beliefs, End::Last, work));
+            return fit(first, beliefs, End::First, work)
+                .and_then(|()| fit(last, beliefs, End::Last, work));
         }
         let (mut at_last, mut left, before) = (beliefs.clone(), *work, *work);
-        let (one, other) = rayon::join(|| fit(first, beliefs, End::First, work), || fit(last, &mut at_last, End::Last, &mut left));
+        let (one, other) = rayon::join(
+            || fit(first, beliefs, End::First, work),
+            || fit(last, &mut at_last, End::Last, &mut left),
+        );
         for (at, belief) in at_last {
             beliefs.entry(at).or_default().is_pinned[1] = belief.is_pinned[1];
         }

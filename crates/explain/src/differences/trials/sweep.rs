@@ -36,7 +36,11 @@ impl<'w> Trials<'w> {
     }
 
     /// Moves on to the next trial. Gives the keys that differ from the last, or None if any may.
-    pub fn advance(&mut self, sweep: &mut Sweep<'w>, undone: &Set) -> Result<Option<Vec<Changed>>, Unfit> {
+    pub fn advance(
+        &mut self,
+        sweep: &mut Sweep<'w>,
+        undone: &Set,
+    ) -> Result<Option<Vec<Changed>>, Unfit> {
         let is_first = sweep.0.is_none();
         let Some(mut last) = sweep.0.take().or_else(|| self.only_state()) else { return Ok(None) };
         let tracks = self.script.between(&last.undone, undone).collect_vec();
@@ -52,6 +56,9 @@ impl<'w> Trials<'w> {
 
     /// A copy of a base, if it cannot matter where a trial sets out from.
     fn only_state(&self) -> Option<Base<'w>> {
-        self.bases.first().filter(|it| self.late.is_empty() && it.model.slice().is_layered()).cloned()
+        self.bases
+            .first()
+            .filter(|it| self.late.is_empty() && it.model.slice().is_layered())
+            .cloned()
     }
 }
