@@ -1,6 +1,6 @@
 //! What an asker keeps between questions.
 
-mod decoded;
+mod index;
 mod pages;
 
 use std::sync::Arc;
@@ -12,18 +12,16 @@ use inquest_roster::{Hash, NodeId};
 use quick_cache::sync::Cache;
 use quick_cache::{Equivalent, Weighter};
 
-use self::decoded::Decoded;
 use self::pages::PageCache;
 
 const PAGE_BYTES: u64 = 1 << 30;
-const DECODED_BYTES: u64 = 256 << 20;
+const DECODED_BYTES: usize = 256 << 20;
 const FINDING_BYTES: u64 = 512 << 20;
 const EXPECTED_ITEMS: usize = 1 << 16;
 
 /// Pages and findings, up to a fixed size.
 pub struct Shared {
     pages: PageCache,
-    decoded: Decoded,
     /// With their weights.
     findings: Cache<(Basis, Task), (Kept, usize), ByMemory>,
     seen: Cache<Hash, ()>,
@@ -51,8 +49,7 @@ impl<K> Weighter<K, (Kept, usize)> for ByMemory {
 impl Default for Shared {
     fn default() -> Self {
         Self {
-            pages: PageCache::new(PAGE_BYTES),
-            decoded: Decoded::new(DECODED_BYTES),
+            pages: PageCache::new(PAGE_BYTES, DECODED_BYTES),
             findings: Cache::with_weighter(EXPECTED_ITEMS, FINDING_BYTES, ByMemory),
             seen: Cache::new(EXPECTED_ITEMS),
         }
@@ -61,7 +58,7 @@ impl Default for Shared {
 
 impl inquest_find::Cache for Shared {
     fn page(&self, log: NodeId, reference: &PageRef) -> Option<Lent> {
-        self.decoded.lend(log, reference, || self.pages.place(log, reference))
+        self.pages.lend(log, reference)
     }
 
     fn keep_pages(&self, log: NodeId, pages: Arc<PageList>) {
