@@ -15,7 +15,11 @@ use crate::{Cache, PageList};
 pub type Place = (Arc<PageList>, u32);
 
 /// Places in some lists. They keep no list alive.
-pub struct Places(Vec<(Weak<PageList>, Vec<u32>)>);
+pub struct Places {
+    lists: Box<[Weak<PageList>]>,
+    /// For each page, the number of its list and its place there.
+    pages: Box<[(u32, u32)]>,
+}
 
 /// The same with the lists themselves.
 pub(crate) struct Needed {
@@ -26,9 +30,12 @@ pub(crate) struct Needed {
 /// Pages that were read together.
 #[derive(Default)]
 pub(crate) struct Reads {
-    /// Those that came from the cache, by the address of their list.
-    placed: HashMap<usize, (Arc<PageList>, Vec<u32>)>,
-    others: PageList,
+    /// The lists of those that came from the cache, and the number of each by its address.
+    lists: Vec<Arc<PageList>>,
+    numbers: HashMap<usize, u32>,
+    /// As in [`Places`].
+    placed: Vec<(u32, u32)>,
+    pub others: PageList,
 }
 
 impl Reads {
@@ -38,8 +45,19 @@ impl Reads {
 
     /// For a page at that place in the cache.
     pub fn add_placed(&mut self, (list, at): &Place) {
-        let known = self.placed.entry(Arc::as_ptr(list).addr());
-        known.or_insert_with(|| (list.clone(), Vec::new())).1.push(*at);
+        let number = *self.numbers.entry(Arc::as_ptr(list).addr()).or_insert_with(|| {
+            self.lists.push(list.clone());
+            self.lists.len() as u32 - 1
+        });
+        self.placed.push((number, *at));
+    }
+
+    fn and_all_of(mut self, list: Option<Arc<PageList>>) -> Needed {
+        let (number, length) = (self.lists.len() as u32, list.as_ref().map_or(0, |it| it.len()));
+        let pages = self.placed.iter().copied().chain((0..length as u32).map(|at| (number, at)));
+        self.lists.extend(list);
+        let lists = self.lists.iter().map(Arc::downgrade).collect();
+        Needed { places: Places { lists, pages: pages.collect() }.into(), lists: self.lists }
     }
 }
 
@@ -51,12 +69,12 @@ impl From<PageList> for Reads {
 
 impl Places {
     pub fn lists(&self) -> impl Iterator<Item = &Weak<PageList>> {
-        self.0.iter().map(|(list, _)| list)
+        self.lists.iter()
     }
 
     /// About the memory that it takes.
     pub(crate) fn bytes(&self) -> usize {
-        self.0.iter().map(|it| size_of_val(it) + size_of_val(&it.1[..])).sum()
+        size_of_val(&*self.lists) + size_of_val(&*self.pages)
     }
 }
 
@@ -68,7 +86,7 @@ impl Needed {
 
     /// Pages that no cache is to have.
     pub fn apart(pages: PageList) -> Self {
-        Self::of([whole(pages.into())])
+        Reads::default().and_all_of(Some(pages.into()))
     }
 
     /// Gives the cache those of the pages that it lacks.
@@ -78,26 +96,15 @@ impl Needed {
             let mut places = cache.places(log, &new).into_iter();
             new.retain(|_| places.next().flatten().map(|place| pages.add_placed(&place)).is_none());
         }
-        pages.placed.values().for_each(|(list, _)| cache.note_use(list));
+        pages.lists.iter().for_each(|list| cache.note_use(list));
         let new = (!new.is_empty()).then(|| {
             new.shrink_to_fit();
             Hashed::gather(&mut new);
             let list = Arc::new(new);
             cache.keep_pages(log, list.clone());
-            whole(list)
+            list
         });
-        Self::of(pages.placed.into_values().chain(new))
-    }
-
-    fn of(all: impl IntoIterator<Item = (Arc<PageList>, Vec<u32>)>) -> Self {
-        let (lists, places) = all
-            .into_iter()
-            .map(|(list, mut places)| {
-                places.shrink_to_fit();
-                (list.clone(), (Arc::downgrade(&list), places))
-            })
-            .unzip();
-        Self { places: Places(places).into(), lists }
+        pages.and_all_of(new)
     }
 
     pub fn pages(&self) -> impl Iterator<Item = &Hashed> {
@@ -106,12 +113,6 @@ impl Needed {
 
     /// The place of each page.
     pub fn each(&self) -> impl Iterator<Item = (&Arc<PageList>, u32)> {
-        let lists = self.lists.iter().zip(&self.places.0);
-        lists.flat_map(|(list, (_, places))| places.iter().map(move |&at| (list, at)))
+        self.places.pages.iter().map(|&(list, at)| (&self.lists[list as usize], at))
     }
-}
-
-fn whole(list: Arc<PageList>) -> (Arc<PageList>, Vec<u32>) {
-    let places = (0..).take(list.len()).collect();
-    (list, places)
 }

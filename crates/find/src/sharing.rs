@@ -173,6 +173,8 @@ impl Job {
         let collected = self.check.collected.take().unwrap_or_default();
         if (1..=MAX_FINDINGS).contains(&collected.len()) {
             share(&**cache, self.node(), listing.into_pages(), collected.into_iter().map(Arc::new));
+        } else {
+            listing.end();
         }
     }
 }

@@ -33,10 +33,13 @@ impl Leaves {
         remembered(&self.masks, (block.info.number, group), || block.spans_with(group, pages))
     }
 
-    /// See [`Located::numbered_leaf`].
-    pub fn numbered(&self, block: &Located, number: u32, pages: &dyn Pages) -> Read<Arc<Page>> {
-        let read = || block.numbered_leaf(number, pages);
-        remembered(&self.numbered, (block.info.number, number), read)
+    /// What [`Located::numbered_leaf`] gives for a block and a number.
+    pub fn numbered(
+        &self,
+        leaf: (u64, u32),
+        read: impl FnOnce() -> Read<Arc<Page>>,
+    ) -> Read<Arc<Page>> {
+        remembered(&self.numbered, leaf, read)
     }
 
     /// See [`Tree::floor`].

@@ -67,10 +67,16 @@ impl Log<'_> {
         }
     }
 
-    /// The record at a position of a `sequence` that has passed its checks.
-    pub(crate) fn sequenced(&self, sequence: &Sequence, position: Position) -> Read<Record> {
+    /// The record at a position of a `block`'s `sequence` that has passed its checks.
+    pub(crate) fn sequenced(
+        &self,
+        block: u64,
+        sequence: &Sequence,
+        position: Position,
+    ) -> Read<Record> {
         sequence.record(position, |number| {
-            self.leaves.numbered(&*self.locate(position)?, number, self.pages)
+            let read = || self.locate(position)?.numbered_leaf(number, self.pages);
+            self.leaves.numbered((block, number), read)
         })
     }
 

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use inquest_find::{Lent, PageList, Place};
 use inquest_log::{Page, PageId, PageRef};
-use itertools::Itertools;
 
 /// So many more ids may change than it has listed, before the list is brought up to date unasked.
 const FEW_IDS: usize = 256;
@@ -90,9 +89,15 @@ impl Index {
         changed.sort_unstable();
         let Some(first) = changed.first() else { return &self.listed };
         let later = self.listed.split_off(self.listed.partition_point(|id| id < first));
-        // An id comes and goes by turns, so it is there if it is named an odd number of times.
-        let named = later.into_iter().merge(changed).dedup_with_count();
-        self.listed.extend(named.filter_map(|(times, id)| (times % 2 == 1).then_some(id)));
+        let mut later = &later[..];
+        // An id comes and goes by turns.
+        for id in changed.chunk_by(PageId::eq).filter(|it| it.len() % 2 == 1).map(|it| it[0]) {
+            let place = later.binary_search(&id);
+            self.listed.extend_from_slice(&later[..place.unwrap_or_else(|at| at)]);
+            self.listed.extend(place.is_err().then_some(id));
+            later = &later[place.map_or_else(|at| at, |at| at + 1)..];
+        }
+        self.listed.extend_from_slice(later);
         &self.listed
     }
 }
