@@ -30,7 +30,7 @@ impl Graph<'_> {
         for (node, keys) in (0..self.vertices.len()).filter_map(belief) {
             aside.verify_span(node, keys, from, to, None);
         }
-        self.wanted.append(&mut aside.wanted);
+        self.want_as(&mut aside);
         self.gaps.extend(aside.gaps.iter().filter(|it| it.lacks_pages()).cloned());
         for &(ref fault, evidence, under) in aside.faults.iter() {
             if fault.kind == FaultKind::Lied && !self.has_lied(fault.node) {

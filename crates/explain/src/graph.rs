@@ -16,6 +16,7 @@ use crate::absences::{Reason, WhyNot};
 use crate::claims::Claimed;
 use crate::deadlines::Deadlines;
 use crate::differences::{Outcomes, Steps};
+use crate::leads::owed::Retraced;
 use crate::programs::OtherRules;
 use crate::trails::Trails;
 
@@ -44,6 +45,7 @@ pub(crate) struct Graph<'w> {
 pub(crate) struct KeptTrials {
     pub outcomes: Outcomes,
     pub steps: Steps,
+    pub owed: Retraced,
     pub notes: Mutex<HashMap<AskedNotes, Arc<FleetNotes>>>,
 }
 

@@ -12,7 +12,7 @@ mod absent;
 mod ahead;
 mod history;
 mod noted;
-mod owed;
+pub(crate) mod owed;
 mod tried;
 
 use std::collections::VecDeque;

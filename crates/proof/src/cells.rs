@@ -164,7 +164,12 @@ impl<'w> Prover<'w> {
         let place = (node, position);
         if !self.cells.steps.contains_key(&place) {
             let chain = step.cell().filter(|_| self.vertices.len() >= self.verifier.chains_from)?;
+            let wanted = self.wanted.len();
             let states = self.judge_cell(node, &chain);
+            // Its steps are taken to pass, so no search need stop for it.
+            if states.iter().all(|it| matches!(it.1, InCell::Pending)) {
+                self.put_aside.extend(self.wanted.drain(wanted..));
+            }
             self.cells.keep(node, states);
         }
         match *self.cells.steps.get(&place)? {

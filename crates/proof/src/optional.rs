@@ -51,12 +51,18 @@ impl<'w> Prover<'w> {
 
     /// Takes over what a [blank](Self::blank) prover has met and lacks, on the same terms.
     pub fn take_over(&mut self, aside: &mut Self) {
-        self.wanted.append(&mut aside.wanted);
+        self.want_as(aside);
         self.defer(&aside.gaps);
         self.defer(&aside.deferred.gaps);
         let lies = aside.faults.iter().filter(|it| it.0.kind == FaultKind::Lied);
         self.deferred.lies.extend(lies.map(|(fault, evidence, _)| (fault.clone(), *evidence)));
         self.deferred.lies.append(&mut aside.deferred.lies);
+    }
+
+    /// Lacks all that a [blank](Self::blank) prover does.
+    pub fn want_as(&mut self, aside: &mut Self) {
+        self.wanted.append(&mut aside.wanted);
+        self.put_aside.append(&mut aside.put_aside);
     }
 
     fn defer(&mut self, gaps: &[Gap]) {

@@ -1,12 +1,12 @@
 //! A liar that holds a false step back, or misdates it, does not hide the news that it had.
 
-use inquest_check::Answer;
 use inquest_check::answer::Kind;
+use inquest_check::{Answer, Subject};
 use inquest_log::Entry;
 use itertools::Itertools;
 
 use crate::bursts::{ORIGIN, burst, leads, quiet};
-use crate::stage::{PREFIX, ROUTE, Stage};
+use crate::stage::{PREFIX, ROUTE, Stage, id};
 
 const LINE: [(usize, usize, u32); 4] = [(0, 1, 1), (1, 2, 1), (2, 3, 1), (2, 4, 9)];
 
@@ -98,6 +98,28 @@ fn later_news_and_silence_do_not_hide_the_lead() {
         assert_leads_to_the_withdrawal(&answer);
         assert_eq!(leads(&answer).iter().any(|lead| lead.0 == "r-4"), !news_ms.is_empty());
     }
+}
+
+#[test]
+fn a_later_try_does_not_go_back_through_a_liars_news_again() {
+    let [few, many] = [20, 200].map(|news| {
+        let mut stage = line();
+        withdraw(&mut stage, 2);
+        stage.close(1_000);
+        (0..news).for_each(|_| chatter(&mut stage));
+        stage.close(700_000);
+        offer_falsely(&mut stage, 2);
+        stage.deliver(2, 3);
+        stage.close(1_000);
+        let subject = Subject::Burst { node: id(3), pattern: stage.pattern(ROUTE) };
+        let (mut walk, first) = stage.walk(stage.question(subject));
+        let before = walk.work();
+        let again = walk.conclude().unwrap().answer;
+        assert_leads_to_the_withdrawal(&again);
+        assert_eq!((again.digest, again.leads), (first.answer.digest, first.answer.leads));
+        walk.work() - before
+    });
+    assert!(many < few + 180, "{few} {many}");
 }
 
 #[test]

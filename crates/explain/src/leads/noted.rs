@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::mem::take;
 
+use fixedbitset::FixedBitSet;
 use inquest_proof::{Body, GapReason, Id, Trust};
 use inquest_roster::NodeId;
 use inquest_sealed::answer::ONLY_NOTED;
@@ -13,7 +14,9 @@ use crate::graph::Graph;
 impl Graph<'_> {
     pub(super) fn unserved_nodes(&self) -> BTreeSet<NodeId> {
         let unserved = self.gaps.iter().filter(|gap| matches!(gap.reason, GapReason::Unserved(_)));
-        unserved.map(|gap| gap.node).collect()
+        // In an outage, thousands of gaps are at a few nodes.
+        let nodes = FixedBitSet::from_iter(unserved.map(|gap| gap.node.index()));
+        nodes.ones().map(|at| NodeId(at as u16)).collect()
     }
 
     pub(super) fn find_noted_leads(&mut self, runs: &mut [HonestRun]) {

@@ -4,6 +4,7 @@
 //! from the false step, through the question's window and until they give what the receiver already had.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use inquest_log::Key;
@@ -14,10 +15,11 @@ use inquest_rules::{Derivation, Facts, Kind, Pattern, Program, Tuple};
 use inquest_sealed::Subject;
 use inquest_sealed::rule::UNCHANGED_MS;
 use itertools::Itertools;
+use parking_lot::Mutex;
 
 use super::Break;
 use super::history::{History, Instant};
-use crate::graph::Graph;
+use crate::graph::{Graph, KeptTrials};
 
 /// The most lookups and tuples that all searches of one question read.
 const MAX_READ: usize = 400_000;
@@ -74,6 +76,22 @@ type Place = (NodeId, Position);
 
 /// The budget has run out, or the search has met a loss.
 struct Unfinished;
+
+/// The changes that a question's searches have gone back past, which outlast a try at its verdict.
+#[derive(Default)]
+pub(crate) struct Retraced(Mutex<HashMap<Name, Arc<Mutex<Passed>>>>);
+
+/// All that the values of a search depend on: the liar, its key, the period, its senders, and where its rules are.
+type Name = (NodeId, Pattern, Period, Vec<NodeId>, usize);
+type Passed = HashMap<Instant, Before>;
+
+/// What the rules give just before a change.
+struct Before {
+    value: Vec<Tuple>,
+    /// See [`HonestRun::latest`].
+    latest: Option<Instant>,
+    read: usize,
+}
 
 /// What the liar would have held just before an instant.
 struct HonestRun<'g, 'w> {
@@ -237,14 +255,44 @@ impl<'w> Graph<'w> {
 impl<'w> HonestRun<'_, 'w> {
     /// Lists the key's values through a window that has `opened`, and on until they are telling.
     fn go_back(&mut self, history: &mut History, opened: Time) -> Result<(), Unfinished> {
-        history.latest = self.held(&self.search.at.key)?;
+        let Break { node, key, .. } = &self.search.at;
+        let name = (
+            *node,
+            key.clone(),
+            self.period,
+            self.senders.to_vec(),
+            std::ptr::from_ref(self.program).addr(),
+        );
+        let passed =
+            KeptTrials::of(self.graph.verifier).owed.0.lock().entry(name).or_default().clone();
+        let passed = &mut *passed.lock();
+        history.latest = self.held(key)?;
         while let Some(change) = self.latest.take().filter(|_| self.has_read_all)
             && (change.0 > opened || !history.is_telling())
         {
             self.before = Some(change);
-            history.add(change, self.held(&self.search.at.key)?);
+            history.add(change, self.value_before(change, passed)?);
         }
         Ok(())
+    }
+
+    /// Runs the rules only if no earlier try has `passed` that change, or if they come to a further lookup there.
+    fn value_before(
+        &mut self,
+        change: Instant,
+        passed: &mut Passed,
+    ) -> Result<Vec<Tuple>, Unfinished> {
+        let (read, lookups) = (self.searches.read, self.courses.len());
+        if let Some(known) = passed.get(&change).filter(|it| read + it.read <= MAX_READ) {
+            self.latest = known.latest;
+            return self.searches.spend(known.read).map(|()| known.value.clone());
+        }
+        let value = self.held(&self.search.at.key)?;
+        if self.courses.len() == lookups {
+            let (latest, read) = (self.latest, self.searches.read - read);
+            passed.insert(change, Before { value: value.clone(), latest, read });
+        }
+        Ok(value)
     }
 
     /// In a try that is lost. The rules would come to one table after another, in a wave for each.

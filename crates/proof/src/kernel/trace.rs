@@ -243,7 +243,7 @@ impl Prover<'_> {
         }
         aside.check_records(0);
         (self.convictions, self.work) = (std::mem::take(&mut aside.convictions), aside.work);
-        self.wanted.append(&mut aside.wanted);
+        self.want_as(&mut aside);
         self.read.extend(aside.read.drain());
         self.gaps.extend(aside.gaps.0.drain(..).map(|gap| Gap { under, ..gap }));
         for (fault, evidence, _) in &aside.faults[self.faults.len()..] {

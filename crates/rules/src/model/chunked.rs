@@ -49,6 +49,12 @@ impl<T> Chunked<Arc<T>> {
     }
 }
 
+impl<T: Clone + PartialEq> PartialEq for Chunked<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.len == other.len && self.apart_from(other).all(|node| self[node] == other[node])
+    }
+}
+
 impl<T> Index<NodeId> for Chunked<T> {
     type Output = T;
 

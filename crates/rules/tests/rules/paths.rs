@@ -103,7 +103,7 @@ fn it_ends_as_a_model_that_follows_every_message_does() {
         let mut runs = [Model::new, Model::without_shortcuts]
             .map(|new| (new(slice(program), NODES.into()), ChaCha8Rng::seed_from_u64(seed)));
         if seed >= 90 {
-            runs[0].0.mend_at_once();
+            runs[0].0.mend_if_long();
         }
         assert_eq!(runs[0].0.shares_topology().is_some(), *is_shared, "{edits:?}");
         for _ in 0..100 {
@@ -163,16 +163,12 @@ fn what_it_recalls_alters_no_result_and_no_count_of_work() {
     let tuple = |text: String| program.parse_tuple(&text, &roster).unwrap();
     let (kept, origin) = (Arc::new(Kept::default()), tuple("originate(10.0.0.0/8)".into()));
     let run = |recalls: bool| {
-        let (mut model, rng) = (Model::new(slice(program), 60), &mut ChaCha8Rng::seed_from_u64(1));
+        let (mut model, rng) = (tree(program, &tuple, 60), &mut ChaCha8Rng::seed_from_u64(1));
         recalls.then(|| model.recall_from(kept.clone()));
-        for (node, peer) in (1..60).flat_map(|node| [(node, node / 2), (node / 2, node)]) {
-            model.give(NodeId(node), &tuple(format!("link(r-{peer}, 1)")));
-        }
-        settle(&mut model);
         let checkpoint = model.checkpoint();
-        Vec::from_iter((0..300).map(|_| {
+        Vec::from_iter((0..300).map(|trial| {
             model.roll_back(checkpoint);
-            model.give(NodeId(0), &origin);
+            model.give(NodeId(trial % 40), &origin);
             edit(&mut model, program, &tuple, 4, rng);
             (settle(&mut model), state(&model, program, 60))
         }))
@@ -180,6 +176,78 @@ fn what_it_recalls_alters_no_result_and_no_count_of_work() {
     let alone = run(false);
     assert!(alone == run(true) && alone == run(true));
     assert!(kept.0.lock().unwrap().len() > 30);
+}
+
+/// A settled binary tree with no origin.
+fn tree<'p>(program: &'p Program, tuple: &dyn Fn(String) -> Tuple, nodes: u16) -> Model<'p> {
+    let mut model = Model::new(slice(program), nodes.into());
+    for (node, peer) in (1..nodes).flat_map(|node| [(node, node / 2), (node / 2, node)]) {
+        model.give(NodeId(node), &tuple(format!("link(r-{peer}, 1)")));
+    }
+    settle(&mut model);
+    model
+}
+
+#[test]
+fn a_trial_costs_what_sets_it_apart_from_a_recent_one() {
+    let (program, roster) = (&Program::parse(ROUTING).unwrap(), roster(1_000));
+    let tuple = |text: String| program.parse_tuple(&text, &roster).unwrap();
+    let offer = tuple("advert(r-998, 10.0.0.0/8, 99, [r-998])".into());
+    let watched = Pin::While { sent: None, believed: Some(offer.clone()) };
+    // Beside a watched link each trial sets out from the start, and the first two keep no offers.
+    for (pin, first_cheap) in [(None, 1), (Some(watched), 3)] {
+        let mut model = tree(program, &tuple, 1_000);
+        model.pin(NodeId(499), &offer, pin);
+        settle(&mut model);
+        let checkpoint = model.checkpoint();
+        for (trial, leaf) in (500..540).enumerate() {
+            let before = model.offers_worked_out();
+            model.roll_back(checkpoint);
+            model.give(NodeId(0), &tuple("originate(10.0.0.0/8)".into()));
+            model.give(NodeId(leaf), &tuple(format!("link(r-{}, 5)", leaf / 2)));
+            settle(&mut model);
+            let offers = model.offers_worked_out() - before;
+            assert!(if trial == 0 { offers > 900 } else { trial < first_cheap || offers < 20 });
+        }
+    }
+}
+
+/// Pins that hold only for a while can leave several settled states, so no other model can say which is right.
+#[test]
+fn earlier_trials_alter_no_result_and_no_count_of_work() {
+    const NODES: u16 = 14;
+    let (program, roster) = (&Program::parse(ROUTING).unwrap(), roster(NODES));
+    let tuple = |text: String| program.parse_tuple(&text, &roster).unwrap();
+    for seed in 0..40 {
+        let start = || {
+            let (mut model, rng) =
+                (tree(program, &tuple, NODES), &mut ChaCha8Rng::seed_from_u64(seed));
+            (0..30).for_each(|_| edit(&mut model, program, &tuple, NODES, rng));
+            for node in (0..seed % 4).map(|_| rng.random_range(1..NODES)) {
+                let offer = tuple(format!("advert(r-{node}, 10.0.0.0/8, 1, [r-{node}])"));
+                let pin = Pin::While { sent: None, believed: Some(offer.clone()) };
+                model.pin(NodeId(node / 2), &offer, Some(pin));
+            }
+            settle(&mut model);
+            model
+        };
+        let run = |model: &mut _, trial: u64| {
+            // Each shares its first edits with others.
+            for (seed, edits) in [(trial % 3, 3), (100 + trial, 1)] {
+                let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+                (0..edits).for_each(|_| edit(model, program, &tuple, NODES, rng));
+            }
+            let (work, route) = (settle(model), tuple("route(10.0.0.0/8, r-0, 0, [r-0])".into()));
+            let ways = Vec::from_iter((0..NODES).map(|it| model.belief_under(NodeId(it), &route)));
+            (work, ways, state(model, program, NODES))
+        };
+        let mut model = start();
+        let checkpoint = model.checkpoint();
+        for trial in 0..60 {
+            model.roll_back(checkpoint);
+            assert_eq!(run(&mut model, trial), run(&mut start(), trial), "{seed}, {trial}");
+        }
+    }
 }
 
 #[test]

@@ -24,7 +24,8 @@ pub(super) struct Links {
     pub own: Option<Selected>,
     /// Whether it has a [`Pin::While`].
     pub is_watching: bool,
-    fingerprint: u64,
+    /// Of its inputs, pins, sessions and rules.
+    pub fingerprint: u64,
 }
 
 /// Added to the length of a link that is down or pinned, which puts that beyond [`UNREACHABLE`].
@@ -67,12 +68,11 @@ impl Model<'_> {
         peers: Option<Vec<NodeId>>,
         doubted: &mut Vec<NodeId>,
     ) {
-        let (old, selections) = (&self.paths.links[node], &self.paths.selections.0);
+        let (old, selections) = (&self.paths.links[node], &self.paths.selections);
         let peers = peers.filter(|_| old.fingerprint != 0);
         let is_edited =
             |peer: &NodeId| peers.as_ref().is_none_or(|it| it.binary_search(peer).is_ok());
-        let follows =
-            |&peer: &NodeId| selections[peer].as_ref().is_some_and(|it| it.from == Some(node));
+        let follows = |&peer: &NodeId| selections.follows(peer, node);
         doubted.extend(old.outgoing.iter().map(|it| it.node()).filter(is_edited).filter(follows));
         let pinned = self.nodes[node].pins.keys().map(Tuple::peer);
         let mut grounds = pinned.chain(old.own.as_ref().and_then(|it| it.from));

@@ -5,10 +5,13 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::sync::{MutexGuard, PoisonError};
 
 use inquest_roster::NodeId;
 
+use super::flips::Flips;
 use super::links::{Link, Links};
+use super::offers::{Grounds, Offers};
 use super::shape::{Distance, Shape, UNREACHABLE};
 use super::{Aim, Paths, Selected};
 use crate::Tuple;
@@ -20,8 +23,6 @@ use crate::solve::Scratch;
 /// The distance that remains weighs this much, and the distance so far one more. So of two nodes on equally
 /// short paths, the one that may send to the other has its turn first.
 const AIM: Distance = 255;
-/// How often a [`Pin::While`] may start or cease to hold in one search.
-const MAX_FLIPS: u8 = 12;
 
 /// The sender and the receiver of a pin that comes and goes for ever.
 pub(super) struct Flapping(pub NodeId, pub NodeId);
@@ -32,47 +33,63 @@ pub(super) struct Search<'m> {
     nodes: &'m Chunked<Node>,
     links: &'m Chunked<std::sync::Arc<Links>>,
     watched: &'m [(NodeId, NodeId)],
-    /// For each of those. It is odd while the pin holds.
-    flips: Vec<u8>,
+    flips: Flips<(Vec<Due>, Chunked<Option<Selected>>)>,
     selections: &'m mut Chunked<Option<Selected>>,
     scratch: &'m mut Scratch,
+    offers: MutexGuard<'m, Offers>,
     aim: Option<&'m Aim>,
     /// By node.
     due: Vec<Due>,
     turns: BinaryHeap<Reverse<Link>>,
+    taken: usize,
+    /// Whether `due` tells all that is in `turns`. It does while every distance fits.
+    is_all_due: bool,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Due {
     /// One more than the distance of its next turn, as far as that fits. Zero if it has none.
     after: u32,
     /// Its rules have turned down an offer, so each further one is worked out at once.
     is_choosy: bool,
+    /// It sends over a watched link.
+    is_watched: bool,
 }
 
 impl<'m> Search<'m> {
     pub fn new(model: &'m mut Model, shape: &'m Shape, aim: Option<&'m Aim>) -> Self {
-        let Model { tables, nodes, scratch, paths, .. } = model;
+        let Model { tables, nodes, scratch, paths, offered, .. } = model;
         let Paths { links, watched, selections, .. } = paths;
-        let (due, turns) = (vec![Due::default(); nodes.len()], BinaryHeap::new());
+        let (mut due, turns) = (vec![Due::default(); nodes.len()], BinaryHeap::new());
+        for (sender, _) in watched.iter() {
+            due.get_mut(sender.index()).into_iter().for_each(|it| it.is_watched = true);
+        }
         Self {
             shape,
             tables,
             nodes,
             links,
-            flips: vec![0; watched.len()],
+            flips: Flips::new(watched.len()),
             watched,
             selections: &mut selections.0,
             scratch,
+            offers: offered.lock().unwrap_or_else(PoisonError::into_inner),
             aim,
             due,
             turns,
+            taken: 0,
+            is_all_due: true,
         }
     }
 
     /// The values of the `doubted` nodes may have lost their grounds. The `edited` are among them. Returns
-    /// how many turns it took.
-    pub fn run(mut self, edited: &[NodeId], doubted: &[NodeId]) -> Result<usize, Flapping> {
+    /// how many turns it took, and gives up once those are over the `most`.
+    pub fn run(
+        mut self,
+        edited: &[NodeId],
+        doubted: &[NodeId],
+        most: usize,
+    ) -> Result<usize, Flapping> {
         let mut emptied = doubted.to_vec();
         for &node in doubted {
             if let Some(Selected { tuple, from, .. }) = self.selections[node].clone()
@@ -86,18 +103,16 @@ impl<'m> Search<'m> {
         emptied.drain(..).for_each(|node| self.schedule(node, self.least_distance(node)));
         edited.iter().for_each(|&node| self.spread(node));
 
-        let mut turns = 0;
         while let Some(Reverse(turn)) = self.turns.pop() {
             let (node, distance) =
                 (turn.node(), (turn.length() - AIM * self.remaining(turn.node())) / (AIM + 1));
-            let due = &mut self.due[node.index()];
-            if due.after != after(distance) {
+            if self.due[node.index()].after != after(distance) {
                 continue;
-            }
-            (due.after, turns) = (0, turns + 1);
-            if let Some(at) = self.flips.iter().position(|&it| it > MAX_FLIPS) {
+            } else if let Some(at) = self.flapping() {
                 return Err(Flapping(self.watched[at].0, self.watched[at].1));
-            } else if self.tables.work_left.get() == 0 {
+            }
+            (self.due[node.index()].after, self.taken) = (0, self.taken + 1);
+            if self.tables.work_left.get() == 0 || self.taken > most {
                 break;
             }
             let Some(best) = self.take_turn(node, distance) else { continue };
@@ -113,7 +128,16 @@ impl<'m> Search<'m> {
                 self.spread(node);
             }
         }
-        Ok(turns)
+        Ok(self.taken)
+    }
+
+    /// Call it between two turns.
+    #[inline]
+    fn flapping(&mut self) -> Option<usize> {
+        match self.flips.is_due() && self.is_all_due {
+            true => self.flips.foresee((self.due.clone(), self.selections.clone())),
+            false => self.flips.flapping(),
+        }
     }
 
     /// A node's best value, unless that is beyond a `distance` and has to wait.
@@ -156,9 +180,28 @@ impl<'m> Search<'m> {
 
     /// What a node's rules make of what it has from a sender, or of no message.
     fn offer(&mut self, node: NodeId, sender: Option<NodeId>) -> Option<Tuple> {
+        self.nodes[node].version?;
+        let Some(sender) = sender else {
+            return self.shape.own(&At(self.tables, node), self.scratch);
+        };
+        let fingerprint = |node| self.links.get(node).map_or(0, |it| it.fingerprint);
+        let value = self.selections.get(sender).and_then(Option::as_ref);
+        let grounds = Grounds {
+            ends: [(sender, fingerprint(sender)), (node, fingerprint(node))],
+            senders_value: value.map(|it| it.tuple.clone()),
+        };
+        if let Some(known) = self.offers.get(&grounds) {
+            return known.clone();
+        }
+        let offer = self.by_the_rules(node, sender);
+        if self.tables.work_left.get() > 0 {
+            self.offers.keep(grounds, &offer, self.nodes.len());
+        }
+        offer
+    }
+
+    fn by_the_rules(&mut self, node: NodeId, sender: NodeId) -> Option<Tuple> {
         let (shape, state, at) = (self.shape, &self.nodes[node], At(self.tables, node));
-        state.version?;
-        let Some(sender) = sender else { return shape.own(&at, self.scratch) };
         let sent = self.sent(sender, node);
         let belief = state.belief(sender, || shape.belief_key(sender), sent.as_ref())?;
         shape.learn(&at, belief, self.scratch)
@@ -178,7 +221,7 @@ impl<'m> Search<'m> {
                 self.sent(sender, node),
             );
             let holds = matches!(pin, Some(Pin::While { sent, .. }) if *sent == now);
-            self.flips[at] = self.flips[at].saturating_add((self.flips[at] % 2) ^ u8::from(holds));
+            self.flips.note(at, holds, self.taken);
         }
     }
 
@@ -186,9 +229,11 @@ impl<'m> Search<'m> {
     fn drop_below(&mut self, node: NodeId, emptied: &mut Vec<NodeId>) {
         let mut senders = vec![node];
         while let Some(sender) = senders.pop() {
-            self.count_flips(sender);
-            let watching = self.watched.iter().filter(|it| it.0 == sender).map(|it| it.1);
-            let mut watching = Vec::from_iter(watching);
+            let mut watching = Vec::new();
+            if self.due[sender.index()].is_watched {
+                self.count_flips(sender);
+                watching.extend(self.watched.iter().filter(|it| it.0 == sender).map(|it| it.1));
+            }
             emptied.extend(&watching);
             // The sender's new value may rest on a pin that still holds.
             watching.retain(|&it| {
@@ -223,6 +268,7 @@ impl<'m> Search<'m> {
     fn schedule(&mut self, node: NodeId, least: Distance) {
         if self.is_earlier(node, least) {
             self.due[node.index()].after = after(least);
+            self.is_all_due &= after(least) < u32::MAX;
             self.turns
                 .push(Reverse(Link::new((AIM + 1) * least + AIM * self.remaining(node), node)));
         }
