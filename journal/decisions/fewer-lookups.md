@@ -63,6 +63,14 @@ Two of the 450 cited another proof against the same liar. Asked one at a time th
 | mimalloc 2 | 3 and 2% less |
 | tcmalloc | 1 and 8% more |
 
+## Memory
+
+First touches of memory were 7.9% of the real client. Reading the fleet's notes had 7.0 of those, and all jobs 0.5.
+
+On 1,000 nodes a question leaves 4.7 MB behind until the caches are full: about 1.7 of packed pages, 1.6 of decoded ones, 0.9 of findings and 0.5 of notes and models.
+**Smaller bounds are no faster.** With an eighth of each cache of pages and findings, the kernel's time fell from 16 to 8 ms a question, and the rest rose from 82 to 92. The nodes got 15% more requests.
+Those two runs were not side by side. The bounds stay.
+
 ## Wrong guesses
 
 - That hubs, which are many nodes' peers, make hunts repeat. The cost is spread over hundreds of nodes, and the largest pair had 4% of it.

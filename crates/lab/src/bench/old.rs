@@ -23,6 +23,9 @@ const OLD_DAY: u64 = DAYS - 29;
 const THINNED_RATE: u32 = 100;
 /// Long enough for the load to have originated all its prefixes.
 const FILL_MS: u64 = 15_000;
+/// The fleet runs on until the old window is sealed, as it does for the recent one. Otherwise that would end
+/// with a crash of every node, which takes two more round trips to check at any age.
+const AFTER_WINDOW_MS: u64 = 5_000;
 
 impl Bench {
     pub(super) async fn old(&mut self) -> Result<()> {
@@ -82,7 +85,9 @@ impl Bench {
     async fn plant_in(&mut self, past: Past) -> Result<(Past, Vec<Case>)> {
         *self.past.get_mut() = Some(past);
         let cases = self.plant_everyday().await?;
-        Ok((self.past.get_mut().take().expect("planting leaves the past in place"), cases))
+        let mut past = self.past.get_mut().take().expect("planting leaves the past in place");
+        past.run(AFTER_WINDOW_MS);
+        Ok((past, cases))
     }
 
     /// Its witnesses have to rebuild its old blocks.
