@@ -169,9 +169,16 @@ impl<'w> Graph<'w> {
             && let [.., receive, _] = leg.trail[..]
             && let Some(lost) = self.lost_in_reset(receive, wait.from)
         {
-            leg.add(Wait { from: lost, ..wait });
-            leg.is_over = true;
-            return self.vertices[at].trigger;
+            let went = self.stood_until();
+            // A result that had yet to come can have lost nothing before all else was there.
+            if went.is_some() || lost > wait.from {
+                leg.add(Wait { from: lost, ..wait });
+                if !leg.is_over && went.is_none_or(|it| lost.ms_since(it) >= RACE_MS) {
+                    self.note_time_before_reset(went.unwrap_or(wait.from));
+                }
+                leg.is_over = true;
+                return self.vertices[at].trigger;
+            }
         }
         // The new session ended that wait, as the end of a filter does a hold.
         if wait.kind == WaitKind::Reset
@@ -181,6 +188,14 @@ impl<'w> Graph<'w> {
         }
         leg.add(wait);
         Some(cause)
+    }
+
+    /// The result did not stand when a reset took what it needs, so the time before that was a wait too. No record says for what.
+    fn note_time_before_reset(&mut self, since: Time) {
+        self.trails.limits.insert(format!(
+            "a reset undid what had been under way since {since}; the time before that reset is left out"
+        ));
+        self.trails.has_more_waits = true;
     }
 
     /// The vertex of an earlier record of the same log that a vertex rests on.

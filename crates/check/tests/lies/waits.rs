@@ -27,6 +27,53 @@ fn the_time_for_which_a_job_stood_done_is_no_wait() {
 }
 
 #[test]
+fn the_attempts_since_a_result_was_lost_are_their_workers_time() {
+    for retries in [1, 3, 12] {
+        let mut stage = placed();
+        stage.put(2, "finish(j, a, 1)");
+        stage.wait(20);
+        stage.put(2, "disk_failed()");
+        stage.wait(1);
+        for attempt in 0..retries {
+            stage.put(0, &format!("place(j, a, r-2, {})", attempt + 10));
+            stage.wait(3);
+        }
+        retry(&mut stage);
+        let answer = late(&stage, 0, "done(j)");
+        let at = |node| long_waits(&answer).iter().filter(|it| it.0 == node).map(|it| it.2).sum();
+        let (chooser, worker): (u64, u64) = (at("r-0"), at("r-2"));
+        assert_eq!(
+            (chooser + worker, worker),
+            (1 + 3 * retries, 3 * retries.min(8)),
+            "{answer:#?}"
+        );
+        assert_eq!(answer.limits.is_empty(), retries <= 8);
+        assert!(retries > 8 || causes(&answer).iter().any(|it| it.2 == "disk_failed()"));
+    }
+}
+
+#[test]
+fn the_time_before_a_reset_is_admitted_unless_the_result_stood_then() {
+    let rules =
+        "input build(peer: node). input freeze(). message built(peer: node). derived live().
+        rule a: built(P) :- build(P). rule b: live() :- built(_), not freeze().";
+    for was_frozen in [false, true] {
+        let mut stage = Stage::of(2, rules, &[]);
+        was_frozen.then(|| stage.put(1, "freeze()"));
+        stage.put(0, "build(r-1)");
+        stage.wait(12);
+        stage.reset(1, 0);
+        was_frozen.then(|| stage.retract(1, "freeze()"));
+        stage.close(4_000);
+        stage.reopen(0, 1);
+        stage.wait(1);
+        let answer = late(&stage, 1, "live()");
+        assert_eq!(long_waits(&answer), [("r-0", WaitKind::Reset, 4)]);
+        assert_eq!((answer.more_waits, answer.limits.len()), (was_frozen, was_frozen.into()));
+    }
+}
+
+#[test]
 fn a_sender_that_stood_still_with_a_signed_batch_took_that_time() {
     let mut stage = Stage::new(&LINE);
     stage.put(0, ORIGIN);

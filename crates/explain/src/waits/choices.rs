@@ -20,19 +20,24 @@ impl<'w> Graph<'w> {
             return trigger;
         };
         self.trails.retries.push((at, attempts.clone()));
+        let earlier = self.earlier(at);
+        let is_cut = earlier.len() == MAX_EARLIER && allowed.position < earlier[0].position;
         // If an attempt worked, nothing waited before its result was lost again.
-        if let Some(lost) = self.stood_until().filter(|&lost| first.made.time < lost) {
-            let is_unexplained = occasion.lapse.is_none();
-            if is_unexplained {
-                wait.from = lost.min(wait.to);
+        let worked = if is_cut { allowed.time } else { first.made.time };
+        let lost = self.stood_until().filter(|&lost| worked < lost);
+        let worked = attempts.drain(..attempts.partition_point(|it| Some(it.made.time) < lost));
+        let worked = worked.last();
+        let loss = worked.and_then(|it| it.lapse);
+        let Some(first) = attempts.first() else {
+            if occasion.lapse.is_none() {
+                wait.from = lost?.min(wait.to);
             }
             leg.add(wait);
-            leg.is_over = is_unexplained;
+            leg.is_over = occasion.lapse.is_none();
             return trigger;
-        }
-        wait.from = allowed.time;
-        let earlier = self.earlier(at);
-        if earlier.len() == MAX_EARLIER && allowed.position < earlier[0].position {
+        };
+        wait.from = loss.map(|it| it.time).or(lost).unwrap_or(allowed.time);
+        if is_cut && worked.is_none() {
             let limit = "only the last attempts are listed, and the time of any before them counts as the chooser's";
             self.trails.limits.insert(limit.to_owned());
         }
@@ -51,11 +56,18 @@ impl<'w> Graph<'w> {
             }
         }
         add(wait);
+        if input.is_none() && lost.is_some() {
+            if let Some(start) = loss.and_then(|it| self.add_branch(at, it)) {
+                self.follow_branches(start);
+            }
+            leg.is_over = true;
+            return trigger;
+        }
         input.or_else(|| self.add_condition(at, allowed))
     }
 
     /// When the root's key last had a value before it.
-    fn stood_until(&mut self) -> Option<Time> {
+    pub(super) fn stood_until(&mut self) -> Option<Time> {
         let root = self.root?;
         let (record, last) = (&self.step_at(root)?.record, self.earlier(root).last()?);
         Some(if last.entry.event()?.present { record.time } else { last.time })
