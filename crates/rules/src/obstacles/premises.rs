@@ -78,8 +78,8 @@ impl Program {
 }
 
 impl Rule {
-    /// Binds each variable that has one value in every derivation of a match, as far as equalities and
-    /// paths tell. None if the head cannot match.
+    /// Binds each variable that has one value in every derivation of a match, as far as equalities, paths and
+    /// sums in the key tell. None if the head cannot match.
     pub(super) fn suppose(&self, pattern: &Pattern, env: &mut Env) -> Option<Slots> {
         let mut bound = self.head.assume(pattern.given(), self.body.known, env)?;
         let checks = || self.body.filters.iter().map(|it| &it.check);
@@ -92,6 +92,13 @@ impl Rule {
             }
         }
         let paths = bound & !asked;
+        for check in checks().rev() {
+            if let Check::Let { slot, value } = check
+                && (bound & self.head.key_slots()) >> slot & 1 == 1
+            {
+                bound |= value.solve_sum(*slot, bound, env)?;
+            }
+        }
         for check in checks() {
             if let Check::Test { left, relation: Relation::Order(order), right, expected: true } =
                 check

@@ -412,3 +412,19 @@ fn the_cure_has_the_least_number_that_will_do() {
     let size = cure(&answer)[0].trim_start_matches("r-0 puts size(a, ").replace(')', "");
     assert!((500..1_001).contains(&size.parse().unwrap()), "{size}");
 }
+
+#[test]
+fn a_failed_run_keeps_the_next_ones_away() {
+    let rules = r#"input first(-> day: int). input due(day: int). choice result(day: int -> state: text).
+        derived unblocked(day: int). rule begin: unblocked(Day) :- first(Day).
+        rule follow: unblocked(Day + 1) :- result(Day, "success").
+        allow run: result(Day, _) :- due(Day), unblocked(Day)."#;
+    let writes = "0 first(1);0 due(1);0 result(1, success);0 due(2);0 result(2, success);0 due(3);\
+                  0 result(3, failed);0 due(4);0 due(5)";
+    let stage = played(1, rules, &writes.split(';').collect_vec());
+    for day in [4, 5] {
+        let answer = stage.why_not(0, &format!("unblocked({day})"));
+        assert_reason(&answer, Outcome::NotChosen, "r-0 Absent result(3, success)");
+        assert!(cure(&answer).iter().any(|it| it.contains("result(3, success)")), "{answer:#?}");
+    }
+}
