@@ -16,6 +16,7 @@ use crate::absences::{Reason, WhyNot};
 use crate::claims::Claimed;
 use crate::deadlines::Deadlines;
 use crate::differences::{Outcomes, Steps};
+use crate::fallbacks::Fallback;
 use crate::leads::owed::Retraced;
 use crate::programs::OtherRules;
 use crate::trails::Trails;
@@ -36,6 +37,7 @@ pub(crate) struct Graph<'w> {
     pub unsearched: Option<Time>,
     pub trails: Trails<'w>,
     pub deadlines: Deadlines<'w>,
+    pub fallbacks: Vec<Fallback<'w>>,
     /// The queries that may prove notes false which have been put right.
     pub misnoted: Vec<(NodeId, LogQuery)>,
 }
@@ -71,6 +73,7 @@ impl<'w> Graph<'w> {
             unsearched: None,
             trails: Trails::default(),
             deadlines: Deadlines::default(),
+            fallbacks: Vec::new(),
             misnoted: Vec::new(),
             prover,
         }

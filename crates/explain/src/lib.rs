@@ -10,6 +10,7 @@ mod differences;
 mod draft;
 mod edges;
 mod effects;
+mod fallbacks;
 mod former;
 mod graph;
 mod leads;

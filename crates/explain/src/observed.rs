@@ -25,6 +25,7 @@ mod pending;
 mod reading;
 mod removals;
 mod render;
+mod spans;
 mod stays;
 mod switches;
 mod tested;
@@ -72,6 +73,8 @@ struct Inquiry<'g, 'w> {
     lacked_by: HashMap<usize, usize>,
     /// The grounds that are [put off](Self::ways_to), each with the absence that lacks it.
     unopened: Vec<(usize, (NodeId, Pattern))>,
+    /// The time of the [shared reads](Self::sharing_reads).
+    shared: Option<(Time, Time)>,
 }
 
 /// What an answer says beside its graph.
@@ -145,6 +148,7 @@ impl<'w> Graph<'w> {
             far_fetched: HashSet::default(),
             lacked_by: HashMap::default(),
             unopened: Vec::new(),
+            shared: None,
         };
         match event {
             Some(event) => inquiry.explain_root(event),
@@ -185,6 +189,7 @@ impl<'w> Inquiry<'_, 'w> {
             }
             Subject::History { node, ref pattern } => {
                 self.list_changes(node, pattern, None);
+                self.list_shorter_prefixes(node, pattern);
                 self.found.listed_changes = CHANGES_IN_HISTORY.into();
             }
             Subject::Why { node, ref pattern, change } => {
@@ -303,6 +308,43 @@ impl<'w> Inquiry<'_, 'w> {
         }
         (self.found.changes, self.found.listed_changes) = (changes, CHANGES_BESIDE.into());
         self.found.changes.last().copied()
+    }
+
+    /// `history` of an address: adds what its shorter prefixes did while no longer one hid them, and which took over.
+    fn list_shorter_prefixes(&mut self, node: NodeId, address: &Pattern) {
+        let (Scope { from, to, .. }, keys) = (self.scope, address.keys_only().covering());
+        if keys.len() == 1 {
+            return;
+        }
+        let length =
+            |change: &NodeObservation| keys.iter().position(|it| it.matches(change.it.subject()));
+        let (all, listed) = (address.covering(), self.prefixes(node, address).len());
+        for tuples in all.iter().skip(listed).filter(|_| from < to) {
+            for change in self
+                .without_doubts(|this| this.latest_changes(node, tuples, (from, to), from, None))
+                .0
+            {
+                let (at, mut sides) =
+                    (change.it.seen(), change.it.before.iter().chain([&change.it.tuple]));
+                let longer = &keys[..length(&change).unwrap_or(0)];
+                if sides.any(|it| tuples.matches(it))
+                    && self.aside(|this| this.last_in_force(node, longer, (at, at))).is_none()
+                {
+                    self.found.changes.push(change);
+                }
+            }
+        }
+        self.found.changes.sort_by_key(NodeObservation::order);
+        let listed = self.found.changes.iter().tail(CHANGES_IN_HISTORY.into());
+        for end in listed.copied().filter(|it| !it.it.present).collect_vec() {
+            let at = end.it.seen();
+            let next = self.aside(|this| this.last_in_force(node, &keys, (at, at)));
+            let next = next.filter(|it| length(it) > length(&end));
+            self.graph.fallbacks.extend(next.map(|it| (node, end.it.position, &it.it.tuple)));
+        }
+        if !self.found.changes.is_empty() {
+            self.found.nearest.clear();
+        }
     }
 
     fn explain_root(&mut self, change: NodeObservation<'w>) {

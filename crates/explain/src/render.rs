@@ -55,6 +55,10 @@ impl Graph<'_> {
         };
         let changes =
             self.changes.iter().flat_map(|(node, found)| found.latest.iter().map(|c| (*node, c)));
+        let fallback = |&(node, position, tuple)| answer::Fallback {
+            after: self.event_id(node, position),
+            tuple: self.show(tuple),
+        };
         let finds = matches!(self.question.subject, Subject::Find { .. });
         let holders = self.held.iter().filter(|_| finds).map(|(node, _)| node);
         let outcome = self.outcome();
@@ -84,6 +88,7 @@ impl Graph<'_> {
             leavers: self.leavers.clone(),
             new_rules: self.new_rules.clone(),
             changes: changes.map(|change| self.change(change)).collect(),
+            fallbacks: self.fallbacks.iter().map(fallback).collect(),
             change_count: self.changes.map_or(0, |(_, found)| found.count),
             more_changes: self.changes.is_some_and(|(_, found)| found.more),
             nearest: self.nearest.iter().map(|&change| self.change(change)).collect(),

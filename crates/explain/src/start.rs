@@ -32,8 +32,8 @@ impl<'w> Graph<'w> {
             }
             Subject::WhyNot { node, pattern } => self.start_absent(*node, pattern),
             Subject::WhyStill { node, pattern } => self.start_still(*node, pattern),
-            Subject::History { .. }
-            | Subject::Get { .. }
+            Subject::History { .. } => self.find_fallbacks(),
+            Subject::Get { .. }
             | Subject::Find { .. }
             | Subject::Members
             | Subject::Unseen { .. } => Some(()),

@@ -48,6 +48,16 @@ pub trait Observations {
     /// The tuples that stood or, if `changed`, those that a change gave or dropped. Others may be among them.
     fn rows(&mut self, node: NodeId, keys: &Pattern, changed: bool) -> Vec<(Self::Row, Tuple)>;
 
+    /// The same, and those that do not match may be left out.
+    fn matches(
+        &mut self,
+        node: NodeId,
+        tuples: &Pattern,
+        changed: bool,
+    ) -> Vec<(Self::Row, Tuple)> {
+        self.rows(node, &tuples.keys_only(), changed)
+    }
+
     /// For `not`: the matches that leave no time without one.
     fn blockers(&mut self, node: NodeId, pattern: &Pattern) -> Vec<Self::Row>;
 }
@@ -283,7 +293,7 @@ impl<'a, O: Observations> Search<'a, O> {
         let (node, pattern) = (NodeId(u16::from_be_bytes(node)), self.pattern(atom, bound));
         let (probe, height, mut any) = (Probe::new(atom, None, bound), self.env.height(), false);
         let changed = *claim == Claim::Follows(at);
-        for (row, tuple) in self.observations.rows(node, &pattern.keys_only(), changed) {
+        for (row, tuple) in self.observations.matches(node, &pattern, changed) {
             self.tries += 1;
             if self.tries > MAX_TRIES {
                 return;

@@ -103,6 +103,9 @@ pub struct Answer {
     pub drawn: Drawn,
     /// The latest changes in the window, oldest first.
     pub changes: Vec<Change>,
+    /// `history` of an address: what took over at those of them that took its longest match away.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub fallbacks: Vec<Fallback>,
     pub change_count: u64,
     /// Whether the window has more changes than could be counted.
     pub more_changes: bool,
@@ -178,6 +181,13 @@ pub struct Change {
     pub change: ChangeKind,
     pub tuple: String,
     pub before: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fallback {
+    /// The id of a change.
+    pub after: String,
+    pub tuple: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -647,3 +647,24 @@ fn a_later_change_of_explanations_changes_no_past_answer() {
     assert_eq!(lab.ask_about(lab.route_at(3), then, then).vertices, before.vertices);
     assert_ne!(lab.why().vertices, before.vertices);
 }
+
+#[test]
+fn the_history_of_an_address_has_each_prefix_while_it_was_in_force() {
+    let mut lab = Lab::new();
+    let from = lab.stage.now;
+    let route = |prefix, via| format!("route({prefix}, {})", values(via, &[]));
+    let [default, long] = [route("0.0.0.0/0", 1), route("10.4.0.0/16", 1)];
+    for change in [&default, &long, &route("0.0.0.0/0", 2), &format!("-{long}"), &long] {
+        lab.play(&[(0, change, 1_000)]);
+    }
+    let to = lab.stage.now;
+    lab.wait(7);
+    let pattern = lab.stage.pattern("route(10.4.1.1)");
+    let answer = lab.ask_about(Subject::History { node: id(0), pattern }, from, to);
+    assert_eq!(
+        Vec::from_iter(answer.changes.iter().map(|it| &it.tuple)),
+        [&default, &long, &long, &long]
+    );
+    let fallbacks = answer.fallbacks.iter().map(|it| (&it.after, it.tuple.clone()));
+    assert_eq!(Vec::from_iter(fallbacks), [(&answer.changes[2].id, route("0.0.0.0/0", 2))]);
+}

@@ -181,3 +181,28 @@ fn a_liar_is_named_behind_many_choices() {
         }
     }
 }
+
+#[test]
+fn the_history_of_an_address_shows_what_took_over() {
+    let mut stage = Stage::new(&[(0, 1, 1)]);
+    let (from, long) = (stage.now, "originate(10.4.0.0/16)");
+    for input in ["originate(0.0.0.0/0)", long] {
+        stage.put(0, input);
+        stage.wait(1);
+    }
+    for cost in [5, 7] {
+        stage.put(1, &format!("link(r-0, {cost})"));
+        stage.wait(1);
+        stage.retract(0, long);
+        stage.wait(1);
+        stage.put(0, long);
+        stage.wait(1);
+    }
+    let pattern = stage.pattern("route(10.4.1.1)");
+    let mut question = stage.question(Subject::History { node: id(1), pattern });
+    question.scope.from = from;
+    let answer = stage.walk(question).1.answer;
+    let shown = Vec::from_iter(answer.fallbacks.iter().map(|it| &*it.tuple));
+    assert!(answer.is_clean(), "{answer:#?}");
+    assert_eq!(shown, [5, 7].map(|it| format!("route(0.0.0.0/0, r-0, {it}, [r-1, r-0])")));
+}

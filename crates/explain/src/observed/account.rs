@@ -435,12 +435,15 @@ impl<'w> Search<'_, '_, 'w> {
 
     /// For the rules with this kind of claim.
     fn ways(&mut self, tuple: &Tuple, kind: Claim) -> Vec<Way<'w>> {
+        self.ways_by(tuple, |rule| {
+            std::mem::discriminant(&rule.claim) == std::mem::discriminant(&kind)
+        })
+    }
+
+    fn ways_by(&mut self, tuple: &Tuple, counts: impl Fn(&Explanation) -> bool) -> Vec<Way<'w>> {
         let Some(head) = self.inquiry.program.pattern_of(tuple) else { return Vec::new() };
         let (node, at, mut ways): (NodeId, _, _) = (self.change.node, self.at, Vec::new());
-        let is_of_kind = |rule: &Explanation| {
-            std::mem::discriminant(&rule.claim) == std::mem::discriminant(&kind)
-        };
-        for rule in self.rules().filter(|(_, rule)| is_of_kind(rule)) {
+        for rule in self.rules().filter(|(_, rule)| counts(rule)) {
             let near = |after_ms| (at.minus_ms(rule.1.within_ms), at.plus_ms(after_ms));
             let (span, under) = (self.after_ms.map_or((at, at), near), Some(self.under));
             let mut around =

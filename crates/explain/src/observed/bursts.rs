@@ -76,8 +76,9 @@ impl<'w> Inquiry<'_, 'w> {
     fn causes_of_difference(&mut self, changes: &[NodeObservation<'w>]) -> Vec<usize> {
         let (steps, end) =
             (lasting(changes), changes.last().map_or(self.scope.to, |it| it.it.seen()));
-        let causes =
-            steps.iter().rev().filter_map(|&it| self.explain_beside(it)).unique().collect_vec();
+        let causes = self.sharing_reads(&steps, |this| {
+            steps.iter().rev().filter_map(|&it| this.explain_beside(it)).unique().collect_vec()
+        });
         for &step in steps.iter().rev().skip(1) {
             let start = self.vertex(step, None);
             if self.follows_a_passing_offer(start, end) {

@@ -10,6 +10,7 @@ use inquest_rules::{Observed, Pattern, Program, Table, TableId, Tuple};
 use inquest_sealed::ChangeKind;
 
 use super::Inquiry;
+use super::spans::Span;
 use super::vacancies::Vacancy;
 
 const OLDER_KEYS: &str = "only the keys that changed last were searched for a removal";
@@ -221,12 +222,13 @@ impl<'w> Inquiry<'_, 'w> {
     ) -> (Vec<NodeObservation<'w>>, bool) {
         let keys = &tuples.keys_only();
         self.doubt(node, keys, (covered.min(to), to), under);
-        let Some(seen) = self.newest(node, tuples, (from, to), true, under) else {
+        let Some(span @ Span { seen, .. }) = self.newest(node, tuples, (from, to), true, under)
+        else {
             return (Vec::new(), false);
         };
         self.note_unseen(node, keys, seen, (covered, to), under);
         self.found.more_changes |= seen.is_cut;
-        let changes = seen.observations.iter().filter(|it| it.seen() >= from);
+        let changes = span.observations().into_iter().filter(|it| it.seen() >= from);
         (changes.map(|it| NodeObservation { node, it }).collect(), seen.is_cut)
     }
 
@@ -262,9 +264,9 @@ impl<'w> Inquiry<'_, 'w> {
     ) -> Vec<Lifetime<'w>> {
         self.doubt(node, tuples, (from, to), under);
         let keys = &tuples.keys_only();
-        let Some(seen) = self.span(node, keys, (from, to), false, under) else { return Vec::new() };
-        self.note_unseen(node, keys, seen, (from, to), under);
-        spells(node, seen)
+        let Some(span) = self.span(node, keys, (from, to), false, under) else { return Vec::new() };
+        self.note_unseen(node, keys, span.seen, (from, to), under);
+        spells(node, span)
     }
 
     pub fn standing(&mut self, node: NodeId, keys: &Pattern, at: Time) -> Vec<Lifetime<'w>> {
@@ -401,12 +403,12 @@ impl<'w> Inquiry<'_, 'w> {
         span: (Time, Time),
         only_changes: bool,
         under: Option<usize>,
-    ) -> Option<&'w Seen> {
-        let seen = self.newest(node, &keys.keys_only(), span, only_changes, under)?;
-        if seen.is_cut {
+    ) -> Option<Span<'w>> {
+        let span = self.newest(node, &keys.keys_only(), span, only_changes, under)?;
+        if span.seen.is_cut {
             self.note_too_many(node, under);
         }
-        Some(seen)
+        Some(span)
     }
 
     fn newest(
@@ -416,13 +418,14 @@ impl<'w> Inquiry<'_, 'w> {
         (from, to): (Time, Time),
         only_changes: bool,
         under: Option<usize>,
-    ) -> Option<&'w Seen> {
+    ) -> Option<Span<'w>> {
         self.graph.note_losses_in(node, inquest_sealed::Scope { from, to, ..self.scope });
-        let query = match keys.clone() {
+        let query = |from, to| match keys.clone() {
             keys if only_changes && !keys.is_exact() => ObservedQuery::Changes { keys, from, to },
             keys => ObservedQuery::Span { keys, from, to },
         };
-        self.read(node, query, under)
+        let shared = (keys.keys_only() == *keys).then(|| self.shared_read(node, (from, to), query));
+        shared.flatten().unwrap_or_else(|| self.read(node, query(from, to), under).map(Span::whole))
     }
 
     fn read(
@@ -463,10 +466,10 @@ impl<'w> Around<'_, '_, 'w> {
         }
     }
 
-    fn look_up(&mut self, node: NodeId, keys: &Pattern, only_changes: bool) -> Option<&'w Seen> {
-        let seen = self.inquiry.span(node, keys, self.span, only_changes, self.under)?;
-        self.lookups.push(Lookup { node, keys: keys.clone(), seen, only_changes });
-        Some(seen)
+    fn look_up(&mut self, node: NodeId, keys: &Pattern, only_changes: bool) -> Option<Span<'w>> {
+        let span = self.inquiry.span(node, keys, self.span, only_changes, self.under)?;
+        self.lookups.push(Lookup { node, keys: keys.clone(), seen: span.seen, only_changes });
+        Some(span)
     }
 }
 
@@ -474,17 +477,30 @@ impl<'w> Observations for Around<'_, '_, 'w> {
     type Row = Lifetime<'w>;
 
     fn rows(&mut self, node: NodeId, keys: &Pattern, changed: bool) -> Vec<(Lifetime<'w>, Tuple)> {
-        let Some(seen) = self.look_up(node, keys, changed) else { return Vec::new() };
+        self.matches(node, keys, changed)
+    }
+
+    fn matches(
+        &mut self,
+        node: NodeId,
+        tuples: &Pattern,
+        changed: bool,
+    ) -> Vec<(Lifetime<'w>, Tuple)> {
+        let keys = &tuples.keys_only();
+        let Some(span) = self.look_up(node, keys, changed) else { return Vec::new() };
         let mut rows = match changed {
-            false => spells(node, seen),
+            false => spells(node, span),
             true => {
-                let changes = seen.observations.iter().filter(|it| it.seen() >= self.span.0);
+                let changes = span.observations().into_iter().filter(|it| it.seen() >= self.span.0);
                 changes
                     .map(|it| Lifetime { start: NodeObservation { node, it }, end: None })
                     .collect()
             }
         };
-        rows.retain(|row| self.span.0 < self.span.1 || row.end.is_none());
+        rows.retain(|row| {
+            (self.span.0 < self.span.1 || row.end.is_none())
+                && (keys == tuples || tuples.matches(row.start.it.subject()))
+        });
         rows.into_iter().map(|row| (row, row.start.it.subject().clone())).collect()
     }
 
@@ -497,16 +513,22 @@ impl<'w> Observations for Around<'_, '_, 'w> {
     }
 }
 
-fn spells(node: NodeId, seen: &Seen) -> Vec<Lifetime<'_>> {
-    let (mut spells, mut open) = (Vec::<Lifetime>::new(), HashMap::<&[u8], usize>::default());
-    for it in &seen.observations {
-        if let Some(earlier) = open.remove(it.tuple.key()) {
-            spells[earlier].end = Some(NodeObservation { node, it });
+fn spells(node: NodeId, span: Span) -> Vec<Lifetime> {
+    let (all, mut open) = (span.observations(), HashMap::<&[u8], usize>::default());
+    let mut spells = Vec::<Lifetime>::with_capacity(all.len());
+    for run in all.chunk_by(|a, b| a.tuple.key() == b.tuple.key()) {
+        let key = run[0].tuple.key();
+        let mut last = open.remove(key);
+        for &it in run {
+            if let Some(earlier) = last.take() {
+                spells[earlier].end = Some(NodeObservation { node, it });
+            }
+            if it.present {
+                last = Some(spells.len());
+                spells.push(Lifetime { start: NodeObservation { node, it }, end: None });
+            }
         }
-        if it.present {
-            open.insert(it.tuple.key(), spells.len());
-            spells.push(Lifetime { start: NodeObservation { node, it }, end: None });
-        }
+        open.extend(last.map(|it| (key, it)));
     }
     spells
 }

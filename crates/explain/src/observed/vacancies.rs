@@ -1,11 +1,11 @@
 //! What a `not` rests on: the times for which nothing matched.
 
-use inquest_lookups::Seen;
 use inquest_roster::{NodeId, Time};
 use inquest_rules::Pattern;
 use itertools::Itertools;
 
 use super::reading::{NodeObservation, distance_ms};
+use super::spans::Span;
 
 /// An end is None if it lies outside the span that was read.
 #[derive(Clone, Copy, Debug)]
@@ -18,9 +18,9 @@ pub(super) struct Vacancy<'w> {
 
 impl<'w> Vacancy<'w> {
     /// Those of a span that begins at `from`, oldest first.
-    pub fn all(node: NodeId, seen: &'w Seen, pattern: &Pattern, from: Time) -> Vec<Self> {
+    pub fn all(node: NodeId, span: Span<'w>, pattern: &Pattern, from: Time) -> Vec<Self> {
         let (mut all, mut matches) = (vec![Self { start: None, end: None }], Vec::new());
-        for it in seen.observations.iter().sorted_by_key(|it| it.seen()) {
+        for it in span.observations().into_iter().sorted_by_key(|it| it.seen()) {
             let (was_vacant, change) = (matches.is_empty(), Some(NodeObservation { node, it }));
             matches.retain(|&key| key != it.tuple.key());
             matches.extend((it.present && pattern.matches(&it.tuple)).then(|| it.tuple.key()));

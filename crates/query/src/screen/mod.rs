@@ -204,6 +204,10 @@ impl<'a> Screen<'a> {
             let (time, did) = (self.time(&change.time, "%F %H:%M:%S%.3f"), changed(change));
             let row = format!("  {time}  {:<14} {did:<11} {}", change.id, change.tuple);
             let _ = writeln!(self.text, "{}", printable(&row));
+            for next in self.answer.fallbacks.iter().filter(|it| it.after == change.id) {
+                let row = format!("  {time}  {:<14} {:<11} {}", "", "took over", next.tuple);
+                let _ = writeln!(self.text, "{}", printable(&row));
+            }
         }
     }
 

@@ -129,3 +129,28 @@ fn with_tiny_reads_an_answer_is_the_same_or_says_that_it_is_not_whole() {
         }
     }
 }
+
+#[test]
+fn the_changes_of_a_long_burst_share_their_reads_and_each_has_its_own_trail() {
+    let rules = "feed bgp. observed origin(-> node: node) from bgp. observed page(-> version: int) from bgp.
+        explain copy: page(Version) :- origin(Node), page(Version) at Node.
+        explain write: page(_) :- not origin(_).";
+    let lookups = [100, 400].map(|count| {
+        let mut lab = Lab::of(2, rules);
+        lab.play(&[(1, "origin(r-0)", 10_000)]);
+        for version in 0..count {
+            let page = format!("page({version})");
+            (version != 50).then(|| lab.see(0, &page));
+            lab.see(1, &page);
+        }
+        let (now, pattern) = (lab.stage.now, lab.stage.pattern("page"));
+        lab.wait(7);
+        let mut question = lab.stage.question(Subject::Burst { node: id(1), pattern });
+        (question.scope.from, question.scope.to) = (now, now);
+        let (walk, inquest_check::Verdict { answer, .. }) = lab.stage.walk(question);
+        assert_causes(&answer, &["r-0 page", "r-0 page", "r-1 page"]);
+        assert_eq!((answer.vertices.len(), answer.unexplained.len()), (2 * count, 1));
+        walk.progress()
+    });
+    assert!(lookups[1] < lookups[0] + 10, "{lookups:?}");
+}

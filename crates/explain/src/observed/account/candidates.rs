@@ -278,14 +278,22 @@ impl<'w> Search<'_, '_, 'w> {
     pub(super) fn declared<'a>(&mut self, grounds: &[Candidate]) -> Vec<Candidate<'a, 'w>> {
         let (at, mut all) = (self.at, Vec::new());
         let table = |it: &NodeObservation| (it.node, it.it.tuple.table());
-        for way in self.ways(self.change.it.subject(), Claim::Follows(0)) {
+        let strong = grounds.iter().filter(|it| !(it.is_weak() || it.change.it.stamp.is_found));
+        let latest = strong.map(|it| (table(&it.change), it.seen())).into_grouping_map().max();
+        let is_covered = |table, rule: &Explanation| {
+            latest.get(&table).is_some_and(|&seen| at.ms_since(seen) <= rule.within_ms)
+        };
+        let node = self.change.node;
+        let may_count = |rule: &Explanation| match rule.claim {
+            Claim::Follows(place) => {
+                rule.reads_other_nodes() || !is_covered((node, rule.table_of(place)), rule)
+            }
+            _ => false,
+        };
+        for way in self.ways_by(self.change.it.subject(), may_count) {
             let (rule, Claim::Follows(place)) = (way.rule, way.rule.claim) else { continue };
             let change @ NodeObservation { it, .. } = way.rows[place].start;
-            let is_covered = grounds.iter().any(|ground| {
-                table(&ground.change) == table(&change)
-                    && !(ground.is_weak() || ground.change.it.stamp.is_found)
-                    && at.ms_since(ground.seen()) <= rule.within_ms
-            });
+            let is_covered = is_covered(table(&change), rule);
             let is_first_sight = it.stamp.is_found && it.before.is_none();
             let is_idle = it.present && it.before.as_ref() == Some(&it.tuple);
             if way.is_open(at, at) && !(is_covered || is_first_sight || is_idle) {
