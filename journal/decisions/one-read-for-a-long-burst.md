@@ -21,4 +21,4 @@ The cache's answer of 4,803 vertices is the same in JSON. A row from before a sp
 **What is left.** Each step still runs each rule on every row in its reach, so the work is the square of the burst. Under BGP's rules that is ten rules for `sent`, each with `hops` of 1,200 paths.
 With a MED that changes, every version is a way to the route. An index by value does not help there, since the rules compare through functions or leave the column open.
 
-**Test.** `the_changes_of_a_long_burst_share_their_reads_and_each_has_its_own_trail` counts the lookups for 100 and 400 changes.
+**Test.** `the_changes_of_a_long_burst_share_their_reads_and_each_has_its_own_trail` counts the records that are read for 100 and 400 changes.

@@ -25,8 +25,8 @@ impl<'w> Graph<'w> {
         // If an attempt worked, nothing waited before its result was lost again.
         let worked = if is_cut { allowed.time } else { first.made.time };
         let lost = self.stood_until().filter(|&lost| worked < lost);
-        let worked = attempts.drain(..attempts.partition_point(|it| Some(it.made.time) < lost));
-        let worked = worked.last();
+        let before_loss = attempts.partition_point(|it| Some(it.made.time) < lost);
+        let worked = attempts.drain(..before_loss).next_back();
         let loss = worked.and_then(|it| it.lapse);
         let Some(first) = attempts.first() else {
             if occasion.lapse.is_none() {

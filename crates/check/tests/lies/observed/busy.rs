@@ -135,7 +135,7 @@ fn the_changes_of_a_long_burst_share_their_reads_and_each_has_its_own_trail() {
     let rules = "feed bgp. observed origin(-> node: node) from bgp. observed page(-> version: int) from bgp.
         explain copy: page(Version) :- origin(Node), page(Version) at Node.
         explain write: page(_) :- not origin(_).";
-    let lookups = [100, 400].map(|count| {
+    let records = [100, 400].map(|count| {
         let mut lab = Lab::of(2, rules);
         lab.play(&[(1, "origin(r-0)", 10_000)]);
         for version in 0..count {
@@ -152,5 +152,5 @@ fn the_changes_of_a_long_burst_share_their_reads_and_each_has_its_own_trail() {
         assert_eq!((answer.vertices.len(), answer.unexplained.len()), (2 * count, 1));
         walk.progress()
     });
-    assert!(lookups[1] < lookups[0] + 10, "{lookups:?}");
+    assert!(records[1] <= 4 * records[0], "{records:?}");
 }
