@@ -14,7 +14,7 @@ use std::cmp::Reverse;
 use std::io;
 use std::ops::Range;
 
-use inquest_log::Head;
+use inquest_log::{Head, Log};
 use inquest_roster::Doubt;
 use inquest_store::{LogStore, SignedBlock};
 
@@ -205,29 +205,38 @@ impl Job<'_> {
         })
     }
 
-    /// It goes back to a snapshot, and on to the log or to the start of that file.
+    /// A branch that it has already is only taken further down, if the store failed to give the rest before.
     fn take_branch(&self, end: &SignedBlock) -> io::Result<()> {
         let search = Search::new(self);
-        for head in self.store.branches().filter_map(|it| it.head()) {
-            if search.links(&head.body, end.head())? == Some(true) {
-                return Ok(());
+        for branch in self.store.branches() {
+            if let Some(head) = branch.head().map(|it| it.body)
+                && search.links(&head, end.head())? == Some(true)
+            {
+                while branch.survey() {}
+                let lowest =
+                    branch.block(branch.whole_from()).filter(|_| !has_base(&branch, &head));
+                return lowest.map_or(Ok(()), |lowest| self.fill_branch(&branch, &lowest));
             }
         }
-        if self.store.keeps(end.head()) || !self.may_trust(end) {
+        let is_kept = self.store.keeps(end.head()) && has_base(self.store, end.head());
+        if is_kept || self.store.has(end.head()) || !self.may_trust(end) {
             return Ok(());
         }
-        let mut has_base = false;
-        self.store.add_branch(end, |branch| {
-            self.fill_down(branch, end, |block| {
-                let previous = &block.label.previous;
-                has_base |= block.outline().is_some_and(|it| it.is_self_contained());
-                has_base
-                    && (previous.blocks.is_multiple_of(self.store.file_blocks())
-                        || self.store.has(previous))
-            })
-        })?;
+        self.store.add_branch(end, |branch| self.fill_branch(branch, end))?;
         self.report("a branch", end);
         Ok(())
+    }
+
+    /// It goes back to a snapshot, and on to the log or to the start of that file.
+    fn fill_branch(&self, branch: &LogStore, lowest: &SignedBlock) -> io::Result<()> {
+        let mut has_base = false;
+        self.fill_down(branch, lowest, |block| {
+            let previous = &block.label.previous;
+            has_base |= block.outline().is_some_and(|it| it.is_self_contained());
+            has_base
+                && (previous.blocks.is_multiple_of(self.store.file_blocks())
+                    || self.store.has(previous))
+        })
     }
 
     /// Stores the blocks before `last`, which `into` has, until one `is_lowest` or none is to be had.
@@ -288,4 +297,10 @@ impl Job<'_> {
         let log = self.rosters.latest().name(self.store.owner());
         tracing::warn!(%log, "took {what} back from the archive, up to {}", end.head().closed);
     }
+}
+
+/// Whether the store has every block from a snapshot up to `head`.
+fn has_base(store: &LogStore, head: &Head) -> bool {
+    let needed = Log::new(head, &store.in_passing()).oldest_needed(head.closed);
+    needed.is_ok_and(|it| it >= store.branch_start(head))
 }

@@ -1,7 +1,7 @@
 //! What a keeper does about the files that are in the archive already: it takes up those that it never had,
 //! checks a block now and then, and lets them expire.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::retrieval::Occasion;
-use super::{Job, retrievers};
+use super::{Backoff, Job, retrievers};
 use crate::archive::file_in;
 use crate::copy::FileCopy;
 
@@ -23,6 +23,8 @@ const SPOT_CHECK_EVERY: Duration = Duration::from_secs(120);
 const RECHECK_EVERY: Duration = Duration::from_secs(10);
 /// A gap that the archive lacks too is asked about again and again.
 const SEARCH_EVERY: Duration = Duration::from_secs(10);
+/// So is the time of a doubt, but ever more seldom. A store may have left objects out, or given wrong bytes.
+const SEARCH_DOUBT_EVERY: (Duration, Duration) = (SEARCH_EVERY, Duration::from_secs(86_400));
 const STUBS_PER_STEP: usize = 16;
 
 #[derive(Default)]
@@ -33,7 +35,7 @@ pub(super) struct Upkeep {
     /// Files that the archive has and this keeper has no stub for. None until it has looked.
     unlisted: Option<Vec<u64>>,
     /// The doubts for whose time the archive has been searched, in this run.
-    searched: BTreeSet<Doubt>,
+    searched: BTreeMap<Doubt, Backoff>,
     next_spot_check: Option<Instant>,
     /// One block that could not be had, of each such file.
     damaged: BTreeSet<u64>,
@@ -112,11 +114,11 @@ impl Upkeep {
             it.node == job.store.owner() && cutoff < it.until && it.until < anchor.closed
         };
         for doubt in job.rosters.doubts().iter().filter(is_due) {
-            if !self.searched.contains(doubt)
+            if self.searched.get(doubt).is_none_or(|it| it.is_over(job.now))
                 && retrievers(doubt.node, job.rosters).contains(&job.me)
             {
                 job.take_abandoned(doubt)?;
-                self.searched.insert(*doubt);
+                self.searched.entry(*doubt).or_default().lengthen(job.now, SEARCH_DOUBT_EVERY);
             }
         }
         Ok(())

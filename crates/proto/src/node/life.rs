@@ -158,7 +158,7 @@ impl Life {
         match message {
             CopyMessage::Stray(_) | CopyMessage::SealedStray(_) if self.unannounced > 0 => {}
             CopyMessage::Stray(_) | CopyMessage::SealedStray(_) | CopyMessage::Fetched(..) => {
-                self.salvage.receive(now, from, message, signer)
+                self.salvage.receive(now, from, message, signer, outbox)
             }
             _ => replicator.receive(now, from, message, outbox),
         }

@@ -40,8 +40,8 @@ pub(super) struct Branch {
     pub lost_end: Option<Head>,
     /// Whether that is read from the node's own store, whose holes the loss has covered.
     pub is_regathered: bool,
-    /// Where the first hole ends that has been passed.
-    pub hole_end: Option<Position>,
+    /// The head that the first hole ends in which has been passed.
+    pub hole_end: Option<Head>,
     /// The earliest block with a snapshot that has been read since the last hole.
     snapshot: Option<SignedBlock>,
     /// The last block that was read, and its writes. They wait until the one before it shows who took them.
@@ -311,7 +311,7 @@ impl Branch {
     /// A keeper that lacks the wanted block has `shown` the last one that it has before it.
     fn cross_hole(&mut self, shown: &[SignedBlock], own: &Own) {
         self.take_snapshot(own);
-        self.hole_end.get_or_insert(self.wanted.end);
+        self.hole_end.get_or_insert(self.wanted);
         self.roots.clear();
         let is_next = |block: &&SignedBlock| {
             let head = block.head();

@@ -48,6 +48,7 @@ use lost_log::LostLog;
 use order::Lineages;
 pub(crate) use remnants::{Reading, Remains, carry_past_oversize};
 use runs::Workspace;
+use stranded::writes_in;
 pub(crate) use stranded::{Stranded, unmarked};
 use unfinished::{Begun, Unfinished};
 use verdict::Judge;
@@ -74,8 +75,8 @@ pub(crate) struct Salvage {
     remnants: Option<(Begun, Option<Position>)>,
     /// The end of the last branch that has to be tried again, its keeper, and why.
     obstacle: Option<(Head, NodeId, String)>,
-    /// The heads that each keeper has shown, and could not give back to the log.
-    broken: BTreeMap<NodeId, Vec<Hash>>,
+    /// The heads that each keeper has shown, and could not give back to the log, each with the end of its first hole.
+    broken: BTreeMap<NodeId, BTreeMap<Hash, Option<Head>>>,
     lineages: Lineages,
     lost_log: LostLog,
     next_poll: Time,
@@ -172,7 +173,23 @@ impl Salvage {
         self.unfinished.gap(now, given.map(|it| it.branch.end))
     }
 
-    pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage, signer: &Signer) {
+    pub fn receive(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        message: CopyMessage,
+        signer: &Signer,
+        out: &mut Outbox,
+    ) {
+        // The archive may have filled the hole since.
+        if let CopyMessage::Stray(shown) = &message
+            && self.own.rosters.archive().is_some()
+            && let Some(&Some(head)) =
+                self.broken.get(&from).and_then(|it| it.get(&shown.body.root))
+        {
+            let (owner, down_to) = (signer.node, head.blocks.saturating_sub(1));
+            out.push((from, CopyMessage::Fetch(Fetch { owner, head, down_to, recovering: true })));
+        }
         match message {
             CopyMessage::Stray(head)
                 if self.is_news(from, &head, signer) && self.is_genuine(from, &head) =>
@@ -267,11 +284,10 @@ impl Salvage {
 
     /// Whether the keeper is free, and the branch has not been dealt with.
     fn may_read(&self, keeper: NodeId, end: &Head) -> bool {
-        let broken = self.broken.get(&keeper).map_or(&[][..], Vec::as_slice);
+        let broken = self.broken.get(&keeper);
         self.is_free(keeper)
             && !self.own.settled.contains_key(&end.root)
-            && broken.len() < MAX_BROKEN
-            && !broken.contains(&end.root)
+            && broken.is_none_or(|it| it.len() < MAX_BROKEN && !it.contains_key(&end.root))
     }
 
     fn is_free(&self, keeper: NodeId) -> bool {
@@ -316,6 +332,11 @@ impl Salvage {
 
     fn fetched(&mut self, keeper: NodeId, fetch: Fetch, blocks: Vec<SignedBlock>) {
         let given = blocks.first().map(|block| *block.head());
+        if let Some(broken) = self.broken.get_mut(&keeper).filter(|_| given == Some(fetch.head)) {
+            let is_filled =
+                || fetch.verified(&self.own.rosters, blocks.clone(), writes_in).next().is_some();
+            broken.retain(|_, hole| *hole != given || !is_filled());
+        }
         if let Some(end) = self.lost_log.end.filter(|&it| it == fetch.head) {
             if given != Some(end) {
                 self.lost_log.lacking.insert(keeper);
@@ -376,7 +397,7 @@ impl Salvage {
             return Ok(None);
         };
         let (had_begun, fork, end) = (work.restored > 0, work.fork, work.branch.end);
-        let branch = (end, work.branch.hole_end);
+        let branch = (end, work.branch.hole_end.map(|it| it.end));
         let is_lost_log = work.branch.is_lost_log() && !work.branch.is_regathered;
         let judge = |head| Judge {
             own: own.clone(),
@@ -434,7 +455,7 @@ impl Salvage {
         } else if !is_whole && !branch.is_regathered {
             // Another keeper may have what this one lacks.
             self.lost_log.tried.extend(ends_lost_log.then_some(keeper));
-            self.broken.entry(keeper).or_default().push(end.root);
+            self.broken.entry(keeper).or_default().insert(end.root, branch.hole_end);
         }
         self.unfinished.note_finished(end, branch.writer())?;
         let is_done = |it: &Head| *it == end || self.own.settled.contains_key(&it.root);

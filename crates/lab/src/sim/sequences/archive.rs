@@ -61,6 +61,15 @@ impl Site {
         tracing::info!("the store has {fault:?}, in one of {}", store.objects.state().rarity);
     }
 
+    /// Nodes ask again after as long as they have been asking in vain.
+    pub(super) fn mend_the_store(&mut self) {
+        let has_failed = self.world.store.iter().any(|it| it.objects.state().faults.is_some());
+        self.spoil_the_store(&[], 1..2);
+        self.does_without_archive = false;
+        let lied_ms = self.first_lie.take().map_or(0, |it| self.world.now.ms_since(it));
+        self.run(lied_ms + if has_failed { 2 * AGEING_MS } else { AGEING_MS });
+    }
+
     /// What `recover` and `accept-loss` do first, for `only` that log or for all. Whether they go on.
     pub(super) fn retrieve(&mut self, only: Option<NodeId>) -> bool {
         let cluster = self.world.cluster.clone();

@@ -3,7 +3,7 @@
 use inquest_log::{Head, Log};
 use inquest_net::Change;
 use inquest_roster::{COPIES, NodeId, Signed, Time, decode};
-use inquest_store::{LogStore, Shelf};
+use inquest_store::{Label, LogStore, Shelf};
 use itertools::Itertools;
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -67,11 +67,17 @@ impl Site {
             let Some(place) = self.writes.iter().position(|it| it.change == changes[0]) else {
                 continue;
             };
-            let store = self.process(node).unwrap().node.shelf.pages(node).unwrap();
+            let store = self.process(node).unwrap().reaching_shelf().pages(node).unwrap();
             let head = store.head().unwrap().body;
             let log = Log::new(&head, &store);
-            let last = log.position_after(time).unwrap() - 1;
-            let block = store.label(log.block_at(last).unwrap().number).unwrap().head;
+            let block = log.position_after(time).and_then(|after| log.block_at(after - 1));
+            // After a long wait for a seal, it can go to the archive at once, and the store may fail.
+            let Some(Label { head: block, .. }) =
+                block.ok().and_then(|it| store.any_label(it.number))
+            else {
+                assert!(store.archived_until() > 0);
+                continue;
+            };
             let notaries = self.world.cluster.rosters().duties().notaries().iter().copied();
             let notaries = notaries.filter(|&it| self.process(it).is_some());
             let provers =
