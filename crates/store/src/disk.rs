@@ -6,6 +6,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use crate::{SEGMENT_BLOCKS, Space};
 
@@ -24,6 +25,8 @@ pub trait Disk: Send + Sync {
     /// [`io::ErrorKind::WouldBlock`] while another holds it.
     fn lock(&self, directory: &Path) -> io::Result<Box<dyn Any + Send + Sync>>;
     fn space(&self, directory: &Path) -> Space;
+    /// When a file was made, if the file system says. No copy of the file has the same.
+    fn born(&self, path: &Path) -> Option<SystemTime>;
     /// How many blocks of a log share a file.
     fn file_blocks(&self) -> u64 {
         SEGMENT_BLOCKS
@@ -80,6 +83,10 @@ impl Disk for RealDisk {
             Err(TryLockError::WouldBlock) => Err(io::ErrorKind::WouldBlock.into()),
             Err(TryLockError::Error(error)) => Err(error),
         }
+    }
+
+    fn born(&self, path: &Path) -> Option<SystemTime> {
+        fs::metadata(path).and_then(|it| it.created()).ok()
     }
 
     fn space(&self, directory: &Path) -> Space {

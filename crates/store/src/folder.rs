@@ -4,6 +4,7 @@ use std::any::Any;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use crate::{Disk, DiskFile, RealDisk, Space};
 
@@ -35,6 +36,10 @@ impl Folder {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    pub(crate) fn born(&self, name: &str) -> Option<SystemTime> {
+        self.disk.born(&self.path.join(name))
     }
 
     pub(crate) fn file_blocks(&self) -> u64 {

@@ -28,6 +28,7 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use inquest_log::Head;
 use inquest_roster::{Hash, NodeId, Signed};
@@ -89,6 +90,7 @@ struct State {
 }
 
 const CLAIM_FILE: &str = "claim";
+const LENGTH_FILE: &str = "length";
 const SCRUBBED_FILE: &str = "scrubbed";
 const HELD_ROW_FILE: &str = "held-row";
 const LOWER_ROWS_FILE: &str = "lower-rows";
@@ -119,7 +121,7 @@ impl LogStore {
             ..State::default()
         };
         let (writing, opening, state) = (Mutex::new(()), RwLock::new(()), Mutex::new(state));
-        let length = Length::open(&folder, "length")?;
+        let length = Length::open(&folder, LENGTH_FILE)?;
         let shared = Shared { id, folder, file_blocks, caches, writing, opening, length, state };
         let store = Self(Arc::new(shared), None);
         store.find_tail()?;
@@ -133,6 +135,11 @@ impl LogStore {
     /// How many blocks share a file: [`crate::SEGMENT_BLOCKS`], on any real disk.
     pub fn file_blocks(&self) -> u64 {
         self.0.file_blocks
+    }
+
+    /// When the file system made a file that changes with each block, and that the store never replaces.
+    pub fn born(&self) -> Option<SystemTime> {
+        self.0.folder.born(LENGTH_FILE)
     }
 
     /// The label of the last block, which is durable.

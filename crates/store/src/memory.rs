@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::seq::IndexedRandom;
@@ -43,6 +44,8 @@ struct State {
     capacity_bytes: Option<u64>,
     syncs: u64,
     file_blocks: u64,
+    /// That of every file.
+    born: SystemTime,
 }
 
 #[derive(Clone, Default)]
@@ -75,6 +78,7 @@ impl MemoryDisk {
             capacity_bytes: None,
             syncs: 0,
             file_blocks: SEGMENT_BLOCKS,
+            born: SystemTime::UNIX_EPOCH,
         })))
     }
 
@@ -161,6 +165,13 @@ impl MemoryDisk {
         copy
     }
 
+    /// The same, made file by file and not as an image.
+    pub fn backup_of_files(&self) -> Self {
+        let copy = self.backup();
+        copy.0.lock().born += Duration::from_secs(1);
+        copy
+    }
+
     /// How many syncs have been asked for.
     pub fn syncs(&self) -> u64 {
         self.0.lock().syncs
@@ -216,6 +227,11 @@ impl Content {
 }
 
 impl Disk for MemoryDisk {
+    fn born(&self, path: &Path) -> Option<SystemTime> {
+        let state = self.0.lock();
+        state.names.contains_key(path).then_some(state.born)
+    }
+
     fn file_blocks(&self) -> u64 {
         self.0.lock().file_blocks
     }

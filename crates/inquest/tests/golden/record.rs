@@ -48,6 +48,10 @@ fn record_a_new_set() {
     let [from, to] = write_past(&dir).map(|time| time.to_string());
     copy(&cluster.dir().join("nodes"), &set.join("nodes"));
     entries(&set.join("nodes/r-0/fleet-notes"));
+    // Each test runs on a copy, which is not to pass for a restore.
+    for node in fs::read_dir(set.join("nodes")).unwrap() {
+        _ = fs::remove_file(node.unwrap().path().join("born"));
+    }
     copy(&dir.roster_path(), &set.join("roster.json"));
 
     cluster.run(&["lab", "start", "--all"]).ok();

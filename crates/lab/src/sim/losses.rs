@@ -8,6 +8,7 @@ mod absent;
 mod choices;
 mod clocks;
 mod cold;
+mod copied;
 mod doubts;
 mod fleet_notes;
 mod histories;

@@ -98,6 +98,8 @@ pub enum CopyMessage {
     HasRoom,
     /// Every node drops it. It is not bulk, so that the challenge after it tells how long it took to come.
     Ballast(Bytes),
+    /// As `Claimed`, from a data folder that has been copied, and may be a backup. Only from roster format 6 on.
+    ClaimedOnCopy(u64, Option<Signed<Head>>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -153,7 +155,7 @@ impl CopyMessage {
         match self {
             Self::Holding(_) | Self::Decline | Self::Tail(_) | Self::Sample(_) => true,
             Self::Claimed(..) | Self::Stray(_) | Self::SealedStray(_) => true,
-            Self::Cramped(_) | Self::HasRoom => true,
+            Self::Cramped(_) | Self::HasRoom | Self::ClaimedOnCopy(..) => true,
             Self::Fetched(fetch, _) | Self::Pages(fetch, ..) => fetch.recovering,
             _ => false,
         }

@@ -24,14 +24,14 @@ mod strays;
 mod stripes;
 mod unreadable;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use inquest_check::seal::Excerpt;
 use inquest_check::{Certified, Cluster, Evidence};
 use inquest_log::{Head, PageRef};
-use inquest_roster::{COPIES, Incarnation, NodeId, Time};
+use inquest_roster::{COPIES, Format, Incarnation, NodeId, Time};
 use inquest_seal::expiry_ms;
 use inquest_store::{LogStore, Purpose, Shelf, SignedBlock};
 
@@ -77,6 +77,8 @@ pub struct Witness {
     absences: Absences,
     unreadable: Unreadable,
     rebuilds: Rebuilds,
+    /// The logs that it has only from a copied data folder, and that their owners have not offered since.
+    copied: BTreeSet<NodeId>,
     tuning: Tuning,
 }
 
@@ -143,12 +145,17 @@ impl Witness {
             absences: Absences::default(),
             unreadable: Unreadable::default(),
             rebuilds: Rebuilds::default(),
+            copied: BTreeSet::new(),
             tuning: Tuning::default(),
         })
     }
 
     pub(crate) fn with_tuning(self, tuning: Tuning) -> Self {
         Self { tuning, ..self }
+    }
+
+    pub(crate) fn on_copy(self, is_copied: bool) -> Self {
+        Self { copied: self.replicas.keys().copied().filter(|_| is_copied).collect(), ..self }
     }
 
     /// Offers are stored and acknowledged in the next tick, which is then due at once.
@@ -183,6 +190,7 @@ impl Witness {
                 });
             }
             CopyMessage::Offer(offer) if self.admit(from, now) => {
+                self.copied.remove(&from);
                 return self.with_replica(from, now, out, |replica, context| {
                     replica.offered(*offer, context)
                 });
@@ -370,7 +378,10 @@ impl Witness {
         }
         // Silent while the disk gives errors, since this may be the only copy.
         let reach = store.map_or(Ok(None), |store| store.reach_from(blocks));
-        Some(CopyMessage::Claimed(blocks, reach.ok()?))
+        match self.copied.contains(&owner) && self.cluster.rosters().format() >= Format::Sixth {
+            true => Some(CopyMessage::ClaimedOnCopy(blocks, reach.ok()?)),
+            false => Some(CopyMessage::Claimed(blocks, reach.ok()?)),
+        }
     }
 
     /// Takes on a log at the word of another keeper, but only if a seal shows that its owner is gone.

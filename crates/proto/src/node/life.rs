@@ -8,6 +8,7 @@ use inquest_log::{Block, Encoded, Extension, Head, Log, decode_records};
 use inquest_roster::{NodeId, Signed, Signer, Time, decode, encode};
 use inquest_store::{Folder, Journal, LogStore};
 
+use super::birth;
 use super::losses::{Losses, logged_losses, lost_log, lost_writes};
 use crate::copies::{Copied, CopyMessage, Hole, Outbox, Replicator, Resume, extension};
 use crate::recorder::{Identity, Moment, Past, Recorder, Storage};
@@ -129,11 +130,14 @@ impl Life {
 
     /// Closes the first block, unless that is done. Call it once the node's row shows its losses: a lying
     /// witness and leader can seal any head that is signed.
-    pub fn announce(&mut self, now: Moment) -> io::Result<()> {
+    pub fn announce(&mut self, now: Moment, data: &Folder) -> io::Result<()> {
         if self.unannounced == UNCLOSED {
             self.keeper.now = now.steady;
             self.recorder.close(now, &mut self.keeper)?;
             self.unannounced = self.recorder.head().blocks;
+            if let Err(error) = birth::adopt(data, &self.store) {
+                tracing::warn!("{error}");
+            }
         }
         Ok(())
     }

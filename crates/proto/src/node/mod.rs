@@ -9,6 +9,7 @@
 //! They share the shelf of logs and nothing else, so recording never waits for the other two.
 
 mod abandoned;
+mod birth;
 mod boot;
 mod lateness;
 mod life;
@@ -70,10 +71,11 @@ impl Node {
             Credentials { me, key: key.clone(), cluster: cluster.clone(), rng }
         };
         let shelf = Shelf::open(data)?;
-        let owner =
-            Owner::new(credentials(), conduct.clone(), data.clone(), shelf.log(me)?, tuning);
-        let witness =
-            Witness::new(cluster.clone(), me, shelf.clone(), now.steady)?.with_tuning(tuning);
+        let is_copied = birth::is_copied(data, &shelf.log(me)?)?;
+        let folder = (data.clone(), is_copied);
+        let owner = Owner::new(credentials(), conduct.clone(), folder, shelf.log(me)?, tuning);
+        let witness = Witness::new(cluster.clone(), me, shelf.clone(), now.steady)?;
+        let witness = witness.with_tuning(tuning).on_copy(is_copied);
         let audits =
             Audits::new(cluster.clone(), me, shelf.clone(), data.clone(), tuning.replay_bytes);
         let notes = FleetShelf::open(data);

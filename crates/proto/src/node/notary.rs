@@ -83,7 +83,8 @@ struct Writing {
 pub fn mark_restored(data: &Folder) -> io::Result<()> {
     let (_, mut journal) = load(&data.subfolder(FOLDER)?)?;
     journal.append(&Saved::restore_mark());
-    journal.sync()
+    journal.sync()?;
+    super::birth::forget(data)
 }
 
 impl NotaryMachine {

@@ -45,6 +45,8 @@ pub(super) struct Owner {
     credentials: Credentials,
     conduct: Arc<dyn Conduct>,
     data: Folder,
+    /// See [`birth`](super::birth). False once an incarnation has begun on it.
+    is_copied: bool,
     store: LogStore,
     tuning: Tuning,
     clock: Clock,
@@ -168,7 +170,7 @@ impl Owner {
     pub fn new(
         mut credentials: Credentials,
         conduct: Arc<dyn Conduct>,
-        data: Folder,
+        (data, is_copied): (Folder, bool),
         store: LogStore,
         tuning: Tuning,
     ) -> Self {
@@ -178,6 +180,7 @@ impl Owner {
             credentials,
             conduct,
             data,
+            is_copied,
             gathering: Gathering::new(store.clone()),
             store,
             tuning,
@@ -273,6 +276,7 @@ impl Owner {
                 self.trouble.take_if(|trouble| trouble == UPGRADE);
                 let mut recovery =
                     Recovery::new(self.credentials.cluster.rosters().clone(), self.store.clone());
+                recovery.is_on_copy = self.is_copied;
                 if let Some((header, row)) = &self.seal {
                     recovery.sealed_under(header.next_roster_version);
                     recovery.sealed(now.steady, header.time, row.as_ref(), &mut self.outbox);
@@ -338,7 +342,9 @@ impl Owner {
             let identity = Identity { cluster, signer, conduct, tuning };
             let (store, operator) = (self.store.clone(), self.acceptance.take());
             let operator = operator.filter(|_| resume.lost).or(self.fresh_start.take());
-            let life = Life::begin(
+            let may_be_restored =
+                matches!(&self.stage, Stage::CatchingUp(it) if it.rests_on_copies());
+            let mut life = Life::begin(
                 identity,
                 &self.data,
                 store,
@@ -347,7 +353,16 @@ impl Owner {
                 remnants,
                 self.moment(now),
             )?;
-            self.is_stuck = false;
+            if may_be_restored {
+                tracing::warn!(
+                    "this node and its witnesses run on copied data folders, so writes after {} may be lost; \
+                     if they are from a backup, see `inquest recover --help`",
+                    resume.head.closed
+                );
+                let (from, clock) = (resume.head.closed, self.moment(now).clock);
+                life.losses.add(lost_writes(LostSpan { from, until: clock.max(from) }))?;
+            }
+            (self.is_stuck, self.is_copied) = (false, false);
             self.stage = Stage::Writing(Box::new(life));
             if let Some((header, row)) = self.seal.clone() {
                 self.sealed(now, header.time, row.as_ref(), out);
@@ -360,7 +375,7 @@ impl Owner {
         if let Stage::Writing(life) = &mut self.stage
             && !self.reporter.awaits_admission()
         {
-            life.announce(moment)?;
+            life.announce(moment, &self.data)?;
         }
         if let Stage::Writing(life) = &mut self.stage
             && let Some((Copied { head, holders }, extension)) =
