@@ -5,6 +5,7 @@
 //! Each witness waits its turn, so a file is uploaded once unless an uploader fails or lies.
 
 mod check;
+mod proof;
 mod retrieval;
 mod search;
 mod upkeep;
@@ -52,6 +53,8 @@ pub struct Archivist {
 pub struct Duty<'a> {
     pub rosters: &'a Rosters,
     pub sealed: Option<Head>,
+    /// Without it, an upload has no proof that it was sealed.
+    pub seal: Option<&'a Certified>,
     /// How many keepers that run are to upload before this one.
     pub rank: u32,
     /// Whether the copy up to a head lacks no block that it should have.
@@ -62,12 +65,12 @@ impl<'a> Duty<'a> {
     /// That of `me` for the log of `owner`, by the last whole seal that it has had.
     pub fn of(
         (me, owner): (NodeId, NodeId),
-        (seal, rosters): (Option<&Certified>, &'a Rosters),
+        (seal, rosters): (Option<&'a Certified>, &'a Rosters),
         is_whole: &'a dyn Fn(&Head) -> bool,
     ) -> Self {
         let seal = seal.filter(|seal| !seal.seal().header.is_superseded(rosters));
         let sealed = seal.and_then(|it| it.row(owner)).map(|row| row.head.body);
-        Self { rosters, sealed, rank: seal.map_or(0, |seal| rank(me, owner, seal)), is_whole }
+        Self { rosters, sealed, seal, rank: seal.map_or(0, |seal| rank(me, owner, seal)), is_whole }
     }
 }
 
@@ -134,6 +137,7 @@ struct Job<'a> {
     /// It has only what is on the disk.
     store: &'a LogStore,
     reaching: LogStore,
+    seal: Option<&'a Certified>,
     now: Instant,
 }
 
@@ -151,7 +155,7 @@ impl Archivist {
     /// Moves at most one file of the log, and sees to its upkeep. True if there may be more to do at once.
     pub fn tend(&mut self, store: &LogStore, duty: &Duty, now: Instant) -> bool {
         let reader = self.reader.under(duty.rosters.clone()).narrow();
-        let job = Job::new(self.me, &reader, store, now);
+        let job = Job { seal: duty.seal, ..Job::new(self.me, &reader, store, now) };
         let resumed = || Progress { anchor: store.sealed(), ..Progress::default() };
         let progress = self.logs.entry(store.owner()).or_insert_with(resumed);
         let mut held = [duty.sealed, progress.anchor].into_iter().flatten();
@@ -391,7 +395,7 @@ impl<'a> Job<'a> {
         let (archive, rosters) = (reader.archive(), reader.rosters());
         let folder = LogFolder::of(store.owner(), rosters);
         let reaching = store.reaching(Some(Arc::new(reader.clone())));
-        Self { me, archive, reader, rosters, folder, store, reaching, now }
+        Self { me, archive, reader, rosters, folder, store, reaching, seal: None, now }
     }
 
     /// No block from this one on is due. A log keeps `hot_ms` of its own time, and the snapshot before that.

@@ -47,7 +47,8 @@ pub fn inventory(
         let held = HeldRow::load(&store);
         let saved = LastRow::load(&store).excerpt.into_iter().chain(held.all().cloned());
         let first = sealing.first_row.clone().filter(|it| it.node == store.owner());
-        let rows = saved.chain(row.map(Arc::new)).chain(first).collect();
+        let rows =
+            saved.chain(row.map(Arc::new)).chain(first).chain(HeldRow::archived(&store)).collect();
         let mut noted = noted_heads(&store, rosters);
         noted.drain(..noted.len().saturating_sub(MAX_NOTED));
         let expired = expired_blocks(&store, &tail.head.body);

@@ -12,6 +12,7 @@ use inquest_store::{
 };
 use parking_lot::Mutex;
 
+use super::proof::Proof;
 use super::{Job, paced};
 use crate::Found;
 use crate::copy::{FileCopy, is_proven, is_under, part_of};
@@ -141,6 +142,11 @@ impl<'a> Reading<'a> {
 
     pub fn withheld(&self) -> Option<String> {
         self.fetched.lock().withheld.clone()
+    }
+
+    /// Unchecked.
+    pub fn proof(&self) -> Option<Proof> {
+        Proof::after(&self.catalog)
     }
 
     /// For a keeper that has nothing to delete: a copy passes if its last block does, and the `wanted` one.

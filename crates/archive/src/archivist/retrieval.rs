@@ -7,8 +7,8 @@
 //! | of another history | then too, and once a recovery has put their time in doubt | a branch |
 //!
 //! Afterwards the keeper is like one whose disk has survived. So `recover`, `accept-loss` and the return of late
-//! writes need no rule of their own for the archive. What no sealed head proves has only the owner's signature
-//! behind it, as any tail has that a witness shows.
+//! writes need no rule of their own for the archive. What no sealed head proves has the owner's signature
+//! behind it, as any tail has that a witness shows, and as a rule its own [proof](super::proof).
 
 use std::cmp::Reverse;
 use std::io;
@@ -41,7 +41,7 @@ impl Job<'_> {
         let (search, mut doubts) = (Search::new(self), Doubts::default());
         let stored = self.store.head().map(|it| it.body);
         let tail = stored.unwrap_or(Head::EMPTY);
-        let (mut best, mut other) = (None, None);
+        let (mut best, mut other, mut proven) = (None, None, Ok(()));
         for copies in
             search.files(tail.blocks.saturating_sub(1) / self.store.file_blocks()..=u64::MAX)?
         {
@@ -64,13 +64,15 @@ impl Job<'_> {
                 break;
             }
         }
-        if let Some(end) = best.filter(|it| self.may_trust(it))
-            && self.store.append_after(stored, &end)?
-        {
-            self.report("the end of a log", &end);
+        if let Some(end) = best.filter(|it| self.may_trust(it)) {
+            // If that fails, the end is still worth having.
+            proven = self.keep_proof(&end);
+            if self.store.append_after(stored, &end)? {
+                self.report("the end of a log", &end);
+            }
         }
         other.iter().try_for_each(|end| self.take_branch(end))?;
-        doubts.settle(self)
+        proven.and(doubts.settle(self))
     }
 
     /// Afterwards each hole is one that the archive has too. After an error, another call goes on from there.
@@ -117,6 +119,7 @@ impl Job<'_> {
             }
         }
         let trusted = unproven.take_if(|it| occasion == Occasion::Loss && self.may_trust(it));
+        trusted.iter().try_for_each(|block| self.keep_proof(block))?;
         if let Some(block) = proven.or(trusted) {
             self.store.fill_under(&above.head.body, std::slice::from_ref(&block))?;
             self.fill_file(&block)?;
@@ -222,6 +225,7 @@ impl Job<'_> {
         if is_kept || self.store.has(end.head()) || !self.may_trust(end) {
             return Ok(());
         }
+        self.keep_proof(end)?;
         self.store.add_branch(end, |branch| self.fill_branch(branch, end))?;
         self.report("a branch", end);
         Ok(())

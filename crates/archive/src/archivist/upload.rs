@@ -7,6 +7,7 @@ use inquest_log::Head;
 use inquest_store::{CatalogWriter, MAX_CATALOG_BYTES, Receipt, Slots};
 
 use super::check::Passed;
+use super::proof::Proof;
 use super::{Job, paced};
 use crate::Found;
 use crate::copy::{FileCopy, PIECE_BYTES};
@@ -50,7 +51,9 @@ impl Upload {
             self.send(job, piece, frames.into())?;
         }
         let receipt = Receipt { copy: self.copy.name.clone(), versions: Default::default(), last };
-        job.archive.create(&self.copy.catalog(), receipt.before(&catalog.finish()))?;
+        let proof = Proof::encoded(job, anchor, &last).unwrap_or_default();
+        let catalog = [&catalog.finish()[..], &proof].concat();
+        job.archive.create(&self.copy.catalog(), receipt.before(&catalog))?;
         self.is_finished = true;
         Ok(())
     }

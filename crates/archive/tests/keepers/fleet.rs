@@ -95,8 +95,13 @@ impl Keeper {
 
     pub fn tend(&mut self, now: Instant) {
         let is_whole = &|head: &Head| self.log.is_complete_up_to(head);
-        let duty =
-            Duty { rosters: &ROSTERS, sealed: Some(self.sealed), rank: self.me.0.into(), is_whole };
+        let duty = Duty {
+            rosters: &ROSTERS,
+            sealed: Some(self.sealed),
+            seal: None,
+            rank: self.me.0.into(),
+            is_whole,
+        };
         self.archivist.tend(&self.log, &duty, now);
     }
 

@@ -21,6 +21,8 @@ use crate::{Catalog, Label, SignedBlock};
 
 const SUFFIX: &str = ".archived";
 const SEALED_FILE: &str = "sealed";
+const ROWS_FILE: &str = "archived-rows";
+const MAX_ROWS: usize = 3;
 const MAX_RECEIPT_BYTES: u64 = 1 << 20;
 const MAX_SOUGHT: usize = 4_096;
 
@@ -155,6 +157,28 @@ impl LogStore {
     /// What was last passed to [`LogStore::keep_sealed`], if that can be read.
     pub fn sealed(&self) -> Option<Head> {
         decode(&self.0.folder.load(SEALED_FILE).ok()??).ok()
+    }
+
+    /// Saves the proof that blocks from the archive were sealed, beside the last few such.
+    pub fn keep_archived_row(&self, proof: Vec<u8>) -> io::Result<()> {
+        let mut rows = self.archived_rows();
+        if rows.contains(&proof) {
+            return Ok(());
+        }
+        rows.truncate(MAX_ROWS - 1);
+        rows.insert(0, proof);
+        self.0.folder.save(ROWS_FILE, &encode(&rows))
+    }
+
+    /// The latest first, as far as they can be read.
+    pub fn archived_rows(&self) -> Vec<Vec<u8>> {
+        self.0
+            .folder
+            .load(ROWS_FILE)
+            .ok()
+            .flatten()
+            .and_then(|it| decode(&it).ok())
+            .unwrap_or_default()
     }
 
     pub fn slots(&self, file: u64) -> io::Result<Slots> {

@@ -40,6 +40,11 @@ impl HeldRow {
         Self { excerpt, lower, at_start: None, distrusted_until: Time(0) }
     }
 
+    /// Those that have come with blocks from the archive. The copy has only the way from their heads to those.
+    pub fn archived(store: &LogStore) -> impl Iterator<Item = Arc<Excerpt>> {
+        store.archived_rows().into_iter().filter_map(|bytes| decode(&bytes).ok())
+    }
+
     /// The latest first.
     pub fn all(&self) -> impl Iterator<Item = &Arc<Excerpt>> {
         self.excerpt.iter().chain(self.lower.iter().rev())

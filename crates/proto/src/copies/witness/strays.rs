@@ -5,13 +5,13 @@
 
 use inquest_check::seal::Excerpt;
 use inquest_log::Head;
-use inquest_roster::{Signed, Time};
+use inquest_roster::{Rosters, Signed, Time};
 use inquest_store::LogStore;
 
 use super::Context;
 use super::held_row::HeldRow;
-use crate::copies::CopyMessage;
-use crate::copies::branches::{ends_below_gaps, noted_heads};
+use crate::copies::branches::{ends_below_gaps, is_noted, noted_heads};
+use crate::copies::{CopyMessage, leads_to};
 
 const FIRST_PAUSE_MS: u64 = 1_000;
 const MAX_PAUSE_MS: u64 = 16_000;
@@ -77,10 +77,25 @@ impl Strays {
         for head in &self.shown.1 {
             context.send(store.owner(), CopyMessage::Stray(head.clone()));
         }
-        for held in held {
-            context.send(store.owner(), CopyMessage::SealedStray(held.clone()));
+        let archived = has_former_key.then(|| HeldRow::archived(store)).into_iter().flatten();
+        for held in held
+            .into_iter()
+            .cloned()
+            .chain(archived.filter(|it| proves_unlisted(it, store, rosters)))
+        {
+            context.send(store.owner(), CopyMessage::SealedStray(held));
         }
     }
+}
+
+/// Whether the row's head leads to the end of a branch that a recovery would list.
+fn proves_unlisted(archived: &Excerpt, store: &LogStore, rosters: &Rosters) -> bool {
+    let mut ends = store.branches().filter_map(|branch| branch.head());
+    archived.row.as_ref().is_some_and(|row| {
+        ends.any(|end| {
+            !is_noted(rosters, &end) && leads_to(&end.body, &row.head.body, &store.in_passing())
+        })
+    })
 }
 
 /// Whether no block of a later incarnation follows the row's head without a gap.
