@@ -1,6 +1,6 @@
 # Restores that no disk shows
 
-For each of these, two histories leave the same bytes on every running disk and need opposite actions. This is an argument, and no code was tried.
+For each of these, two histories leave the same bytes on every running disk and need opposite actions. For the first, a [test](../../crates/lab/src/sim/losses/copied.rs) shows the loss. The others are arguments.
 
 | case | one history | the other |
 |---|---|---|
@@ -15,7 +15,7 @@ A notary of 0.5.0 that votes from any disk is the first case, since it reads no 
 
 Each needs a fact from outside those bytes.
 
-- **The file system knows of most restores.** `cp`, `tar` and `rsync` give a file a new inode and birth time, which a node could compare with those that it has saved. Images and snapshots keep both. But each move of a whole fleet to other volumes would then need `recover`.
+- **The file system knows of most restores,** and [is now asked](../bugs/a-copied-fleet-passed-for-a-power-cut.md). A copy counts as a possible loss, and not as a mark: else each move of a whole fleet to other volumes would halt it until `recover`. Images and snapshots stay unseen.
 - **Founding could take the operator's word,** such as a token that the first start uses up. Then a fleet would no longer start from its roster and keys alone.
 - **An era could list the nodes that answered from sound disks.** A second `recover` could then spare their downtime, which it now [puts in doubt](../runs/data-safety-on-format-5.md#5000-fresh-sequences). That needs a roster format.
-- **Unlinked branches of different eras could be ordered by era,** as [late writes](../bugs/late-writes-came-back-in-parts.md) are. `Remnants` orders and prunes its blocks by date throughout.
+- **Unlinked branches of different eras** are now ordered by era. Within one era only their dates are left.

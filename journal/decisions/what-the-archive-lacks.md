@@ -58,4 +58,4 @@ If it misses that, the search for the new doubt brings the files in afterwards. 
 `seeded_sweep` in `crates/archive/tests/keepers` gives a witness up to three random runs of a log, a liar's partial, withheld or broken uploads, a store that fails at a random step, and power cuts.
 It must end with all that its disk and the archive had. Seeds 100 to 400, 1,000 to 1,200 and 2,000 to 2,200 passed.
 
-The archive is not yet in the simulator's sequences. A file has 4,096 blocks, which is longer than any sequence, and the archivist sleeps and draws unseeded numbers. Both must become parameters first.
+The simulator's sequences [now have an archive too](../runs/sequences-with-an-archive.md).

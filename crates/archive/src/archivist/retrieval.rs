@@ -100,7 +100,7 @@ impl Job<'_> {
         }
         let start = self.store.last_before(end).map_or(0, |it| it + 1).max(self.store.floor());
         let (search, mut doubts) = (Search::new(self), Doubts::default());
-        let (mut proven, mut unproven) = (None, None);
+        let (mut proven, mut unproven) = (None::<SignedBlock>, None);
         for copies in
             search.files(start / self.store.file_blocks()..=(end - 1) / self.store.file_blocks())?
         {
@@ -119,6 +119,12 @@ impl Job<'_> {
             }
         }
         let trusted = unproven.take_if(|it| occasion == Occasion::Loss && self.may_trust(it));
+        // One copy may end before another, at a block that happens to be proven.
+        if let Some((lower, higher)) = proven.as_ref().zip(trusted.as_ref())
+            && search.links(higher.head(), lower.head())? == Some(true)
+        {
+            proven = None;
+        }
         trusted.iter().try_for_each(|block| self.keep_proof(block))?;
         if let Some(block) = proven.or(trusted) {
             self.store.fill_under(&above.head.body, std::slice::from_ref(&block))?;

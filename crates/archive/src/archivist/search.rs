@@ -25,6 +25,8 @@ use crate::reader::NARROW_WINDOW_BYTES;
 
 /// A node's further catalogs are passed over once so many have led to nothing. It can add any number.
 const MAX_JUNK: u32 = 256;
+/// Of the blocks in a row that a search for the end of a copy passes over.
+const MAX_ROTTEN: usize = 8;
 
 pub(super) struct Search<'a> {
     pub job: &'a Job<'a>,
@@ -98,7 +100,7 @@ impl<'a> Search<'a> {
         Ok(all.into_values().rev().collect())
     }
 
-    /// The last block before `end` of each copy, if the log's owner has signed it. None comes twice.
+    /// The last block before `end` that each copy has with its owner's signature. None comes twice.
     pub fn ends(
         &self,
         copies: &[FileCopy],
@@ -106,8 +108,9 @@ impl<'a> Search<'a> {
         doubts: &mut Doubts,
     ) -> io::Result<Vec<SignedBlock>> {
         let last = |copy: &Reading| {
-            let block = copy.last_before(end).map(|it| copy.block(it)).transpose()?.flatten();
-            Ok(block.filter(|it| self.job.is_signed(it)))
+            let listed = std::iter::successors(copy.last_before(end), |&it| copy.last_before(it));
+            let signed = |number| Ok(copy.block(number)?.filter(|it| self.job.is_signed(it)));
+            listed.take(MAX_ROTTEN + 1).find_map(|number| signed(number).transpose()).transpose()
         };
         let mut ends = Vec::<SignedBlock>::new();
         for copy in copies {

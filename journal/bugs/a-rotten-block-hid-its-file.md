@@ -1,0 +1,13 @@
+# One rotten block in the store hid the rest of its file
+
+**Found by** [sequences with an archive](../runs/sequences-with-an-archive.md), seed 3.
+
+**How it showed.** The store changed some uploads, and the fleet was then restored. A write stayed a gap, although the store had a sound copy of its block.
+
+**Cause.** The search for what lies below a hole tried only the last block of each copy. And it preferred a proven block to a later one that leads to it.
+
+**Fix.** It passes over up to eight rotten blocks in a row, and takes the later block.
+
+**Test.** `a_rotten_block_in_the_store_hides_none_below_it`.
+
+**Cost.** A liar's copy takes up to nine reads to dismiss, where it took one.
