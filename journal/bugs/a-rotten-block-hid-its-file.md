@@ -4,9 +4,9 @@
 
 **How it showed.** The store changed some uploads, and the fleet was then restored. A write stayed a gap, although the store had a sound copy of its block.
 
-**Cause.** The search for what lies below a hole tried only the last block of each copy. And it preferred a proven block to a later one that leads to it.
+**Cause.** The search for what lies below a hole tried only the last block of each copy.
 
-**Fix.** It passes over up to eight rotten blocks in a row, and takes the later block.
+**Fix.** It passes over up to eight rotten blocks in a row.
 
 **Test.** `a_rotten_block_in_the_store_hides_none_below_it`.
 

@@ -25,6 +25,8 @@ use super::{Job, retrievers};
 const RUN_BYTES: usize = 8 << 20;
 /// Of the histories that one doubt has left behind. A lying owner can sign any number.
 const MAX_BRANCHES: usize = 4;
+/// How far below its end a branch is followed for the sake of its fork.
+const MAX_BRANCH_FILES: u64 = 24;
 
 /// Why a hole is looked for in the archive.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -100,7 +102,7 @@ impl Job<'_> {
         }
         let start = self.store.last_before(end).map_or(0, |it| it + 1).max(self.store.floor());
         let (search, mut doubts) = (Search::new(self), Doubts::default());
-        let (mut proven, mut unproven) = (None::<SignedBlock>, None);
+        let (mut proven, mut unproven) = (None, None);
         for copies in
             search.files(start / self.store.file_blocks()..=(end - 1) / self.store.file_blocks())?
         {
@@ -119,12 +121,6 @@ impl Job<'_> {
             }
         }
         let trusted = unproven.take_if(|it| occasion == Occasion::Loss && self.may_trust(it));
-        // One copy may end before another, at a block that happens to be proven.
-        if let Some((lower, higher)) = proven.as_ref().zip(trusted.as_ref())
-            && search.links(higher.head(), lower.head())? == Some(true)
-        {
-            proven = None;
-        }
         trusted.iter().try_for_each(|block| self.keep_proof(block))?;
         if let Some(block) = proven.or(trusted) {
             self.store.fill_under(&above.head.body, std::slice::from_ref(&block))?;
@@ -222,9 +218,8 @@ impl Job<'_> {
                 && search.links(&head, end.head())? == Some(true)
             {
                 while branch.survey() {}
-                let lowest =
-                    branch.block(branch.whole_from()).filter(|_| !has_base(&branch, &head));
-                return lowest.map_or(Ok(()), |lowest| self.fill_branch(&branch, &lowest));
+                let fill = |lowest| self.fill_branch(&branch, &head, &lowest);
+                return branch.block(branch.whole_from()).map_or(Ok(()), fill);
             }
         }
         let is_kept = self.store.keeps(end.head()) && has_base(self.store, end.head());
@@ -232,21 +227,32 @@ impl Job<'_> {
             return Ok(());
         }
         self.keep_proof(end)?;
-        self.store.add_branch(end, |branch| self.fill_branch(branch, end))?;
+        self.store.add_branch(end, |branch| self.fill_branch(branch, end.head(), end))?;
         self.report("a branch", end);
         Ok(())
     }
 
-    /// It goes back to a snapshot, and on to the log or to the start of that file.
-    fn fill_branch(&self, branch: &LogStore, lowest: &SignedBlock) -> io::Result<()> {
-        let mut has_base = false;
+    /// It goes back to a snapshot, and on to the log. If that is far, it stops at the start of a file. The owner then
+    /// cannot tell which side wrote a key last, and lists conflicts.
+    fn fill_branch(&self, branch: &LogStore, end: &Head, lowest: &SignedBlock) -> io::Result<()> {
+        let file_blocks = self.store.file_blocks();
+        let deepest =
+            self.reaching.block(end.blocks.saturating_sub(MAX_BRANCH_FILES * file_blocks));
+        let links = deepest.map(|it| Search::new(self).links(end, it.head())).transpose()?;
+        let (is_near, mut has_base) = (links == Some(Some(true)), has_base(branch, end));
         self.fill_down(branch, lowest, |block| {
             let previous = &block.label.previous;
             has_base |= block.outline().is_some_and(|it| it.is_self_contained());
             has_base
-                && (previous.blocks.is_multiple_of(self.store.file_blocks())
-                    || self.store.has(previous))
+                && (!is_near && previous.blocks.is_multiple_of(file_blocks)
+                    || self.is_in_log(previous))
         })
+    }
+
+    fn is_in_log(&self, head: &Head) -> bool {
+        let archived = || self.reaching.block(head.blocks.checked_sub(1)?);
+        self.store.has(head)
+            || head.blocks <= self.store.floor() && archived().is_none_or(|it| it.head() == head)
     }
 
     /// Stores the blocks before `last`, which `into` has, until one `is_lowest` or none is to be had.

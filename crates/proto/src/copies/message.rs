@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use inquest_check::seal::Excerpt;
-use inquest_log::{Head, MAX_CONTENT_BYTES, Packed, PageId, PageRef};
-use inquest_roster::{Never, NodeId, Signed};
+use inquest_log::{Extension, Head, MAX_CONTENT_BYTES, Packed, PageId, PageRef};
+use inquest_roster::{Never, NodeId, Rosters, Signed};
 use inquest_store::SignedBlock;
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +100,30 @@ pub enum CopyMessage {
     Ballast(Bytes),
     /// As `Claimed`, from a data folder that has been copied, and may be a backup. Only from roster format 6 on.
     ClaimedOnCopy(u64, Option<Signed<Head>>),
+    /// As `Stray`, for a branch from the archive under a former key.
+    ProvenStray(Box<ProvenStray>),
+}
+
+/// The end of a branch, and the way from there to a sealed head.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProvenStray {
+    pub end: Signed<Head>,
+    pub extension: Extension,
+    pub seal: Arc<Excerpt>,
+}
+
+impl ProvenStray {
+    /// Whether `owner` has signed the end, and no thief of former keys can have made up the seal.
+    pub fn is_true(&self, owner: NodeId, rosters: &Rosters) -> bool {
+        let Self { end, extension, seal } = self;
+        let leads_to =
+            |sealed: &Head| end.body == *sealed || extension.proves(Some(&end.body), sealed);
+        seal.row.as_ref().is_some_and(|it| it.head.signer == owner && leads_to(&it.head.body))
+            && end.signer == owner
+            && seal.has_correct_signer(rosters)
+            && end.verify(rosters).is_ok()
+            && seal.verify(rosters).is_ok()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -155,7 +179,9 @@ impl CopyMessage {
         match self {
             Self::Holding(_) | Self::Decline | Self::Tail(_) | Self::Sample(_) => true,
             Self::Claimed(..) | Self::Stray(_) | Self::SealedStray(_) => true,
-            Self::Cramped(_) | Self::HasRoom | Self::ClaimedOnCopy(..) => true,
+            Self::Cramped(_) | Self::HasRoom | Self::ClaimedOnCopy(..) | Self::ProvenStray(_) => {
+                true
+            }
             Self::Fetched(fetch, _) | Self::Pages(fetch, ..) => fetch.recovering,
             _ => false,
         }

@@ -160,10 +160,12 @@ impl Life {
     pub fn receive(&mut self, now: Time, from: NodeId, message: CopyMessage) {
         let Keeper { replicator, signer, outbox, .. } = &mut self.keeper;
         match message {
-            CopyMessage::Stray(_) | CopyMessage::SealedStray(_) if self.unannounced > 0 => {}
-            CopyMessage::Stray(_) | CopyMessage::SealedStray(_) | CopyMessage::Fetched(..) => {
-                self.salvage.receive(now, from, message, signer, outbox)
+            CopyMessage::Stray(_) | CopyMessage::SealedStray(_) | CopyMessage::ProvenStray(_) => {
+                if self.unannounced == 0 {
+                    self.salvage.receive(now, from, message, signer, outbox)
+                }
             }
+            CopyMessage::Fetched(..) => self.salvage.receive(now, from, message, signer, outbox),
             _ => replicator.receive(now, from, message, outbox),
         }
     }

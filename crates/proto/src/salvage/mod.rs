@@ -201,6 +201,15 @@ impl Salvage {
                 let is_genuine = |rosters: &_| branch::is_genuine(rosters, signer.node, &head);
                 self.take_up_part(from, &head, is_genuine)
             }
+            CopyMessage::ProvenStray(stray) => {
+                let is_true = |rosters: &_| stray.is_true(signer.node, rosters);
+                if self.is_news(from, &stray.end, signer) && is_true(&self.own.rosters) {
+                    let branch = Branch::new(stray.end.body, true, &self.own);
+                    self.begin_reading(from, branch, Some(stray.end.incarnation));
+                } else {
+                    self.take_up_part(from, &stray.end, is_true);
+                }
+            }
             CopyMessage::SealedStray(excerpt) => {
                 let is_vouched =
                     |it: &_| excerpt.has_correct_signer(it) && excerpt.verify(it).is_ok();

@@ -4,13 +4,14 @@
 //! shown them ever more seldom, for as long as they are kept.
 
 use inquest_check::seal::Excerpt;
-use inquest_log::Head;
+use inquest_log::{Head, Log};
 use inquest_roster::{Rosters, Signed, Time};
 use inquest_store::LogStore;
 
 use super::Context;
 use super::held_row::HeldRow;
 use crate::copies::branches::{ends_below_gaps, is_noted, noted_heads};
+use crate::copies::message::ProvenStray;
 use crate::copies::{CopyMessage, leads_to};
 
 const FIRST_PAUSE_MS: u64 = 1_000;
@@ -77,25 +78,29 @@ impl Strays {
         for head in &self.shown.1 {
             context.send(store.owner(), CopyMessage::Stray(head.clone()));
         }
-        let archived = has_former_key.then(|| HeldRow::archived(store)).into_iter().flatten();
-        for held in held
-            .into_iter()
-            .cloned()
-            .chain(archived.filter(|it| proves_unlisted(it, store, rosters)))
-        {
-            context.send(store.owner(), CopyMessage::SealedStray(held));
+        for held in held {
+            context.send(store.owner(), CopyMessage::SealedStray(held.clone()));
+        }
+        if has_former_key {
+            for stray in proven_strays(store, rosters) {
+                context.send(store.owner(), CopyMessage::ProvenStray(stray.into()));
+            }
         }
     }
 }
 
-/// Whether the row's head leads to the end of a branch that a recovery would list.
-fn proves_unlisted(archived: &Excerpt, store: &LogStore, rosters: &Rosters) -> bool {
-    let mut ends = store.branches().filter_map(|branch| branch.head());
-    archived.row.as_ref().is_some_and(|row| {
-        ends.any(|end| {
-            !is_noted(rosters, &end) && leads_to(&end.body, &row.head.body, &store.in_passing())
+/// The branches that the roster does not name, and that lead to a row from the archive.
+fn proven_strays(store: &LogStore, rosters: &Rosters) -> Vec<ProvenStray> {
+    let ends = store.branches().filter_map(|it| it.head()).filter(|it| !is_noted(rosters, it));
+    let prove = |end: Signed<Head>| {
+        HeldRow::archived(store).find_map(|seal| {
+            let (sealed, pages) = (seal.row.as_ref()?.head.body, store.in_passing());
+            leads_to(&end.body, &sealed, &pages).then_some(())?;
+            let extension = Log::new(&sealed, &pages).extension(end.body.blocks).ok()?;
+            Some(ProvenStray { end: end.clone(), extension, seal })
         })
-    })
+    };
+    ends.take(MAX_SHOWN).filter_map(prove).collect()
 }
 
 /// Whether no block of a later incarnation follows the row's head without a gap.

@@ -1,0 +1,18 @@
+# Sequences of faults and repairs, with an archive
+
+`archive_sweep` runs the simulator's sequences with the real archivist, files of 8 blocks, and 8 s of hot time. The store goes down, fails some requests, or cuts and changes objects without an error.
+A write counts as destroyed only if no disk and no object has its block.
+
+## What they found
+
+- [A store that lied for a moment cut a branch for good.](../bugs/a-lying-store-cut-a-branch-for-good.md)
+- [The archive had no proof of sealing.](../bugs/the-archive-had-no-proof-of-sealing.md)
+- [One rotten block hid its file.](../bugs/a-rotten-block-hid-its-file.md)
+- A branch from the archive went back only to a snapshot. Its owner could not find the fork, so a drop became a `CONFLICT` (482, 1064). It now goes back to the fork, if that is within 24 files.
+
+## Where the judge is more lenient with a store
+
+- A write that has expired counts as destroyed after any fault of a disk.
+- A question's lookback is cut to the time that has not expired.
+- A write whose block could not be read when it was confirmed is not judged.
+- The operator waits after mending the store, for as long as it has lied.
