@@ -74,6 +74,13 @@ impl Folder {
         attempt().map_err(self.failed("save", name))
     }
 
+    /// As [`Folder::load`], for a file that any power loss may tear.
+    pub(crate) fn load_unsynced(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        let bytes = self.existing(name)?.map(|file| read_all(&*file));
+        let bytes = bytes.transpose().map_err(self.failed("read", name))?;
+        Ok(bytes.and_then(|it| intact(&it).map(<[u8]>::to_vec)))
+    }
+
     /// What [`Folder::save`] last wrote. A damaged file counts as absent, as on a new disk.
     pub fn load(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         let Some(file) = self.existing(name)? else { return Ok(None) };

@@ -26,7 +26,7 @@ struct State {
 
 impl Length {
     pub fn open(folder: &Folder, name: &str) -> io::Result<Self> {
-        let saved = folder.load(name)?.and_then(|bytes| bytes.try_into().ok());
+        let saved = folder.load_unsynced(name)?.and_then(|bytes| bytes.try_into().ok());
         let state = Mutex::new(State { count: saved.map_or(0, u64::from_le_bytes), file: None });
         Ok(Self { folder: folder.clone(), name: name.to_owned(), state })
     }

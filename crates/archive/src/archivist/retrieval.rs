@@ -16,7 +16,7 @@ use std::ops::Range;
 
 use inquest_log::{Head, Log};
 use inquest_roster::Doubt;
-use inquest_store::{LogStore, SignedBlock};
+use inquest_store::{Label, LogStore, SignedBlock};
 
 use super::search::{Doubts, Search};
 use super::{Job, retrievers};
@@ -191,7 +191,13 @@ impl Job<'_> {
         // The anchor's snapshot may be in a hole.
         let near =
             store.last_before(next + self.store.file_blocks()).and_then(|it| store.label(it));
-        let mut heads = [*anchor].into_iter().chain(near.map(|it| it.head.body));
+        // That of a log which has begun anew is of no use for what it has lost.
+        let lost = Log::new(anchor, &self.reaching.in_passing()).loss_before(anchor.closed);
+        let is_lost = near
+            .as_ref()
+            .is_some_and(|it| lost.is_ok_and(|lost| lost >= Some(it.head.body.closed)));
+        let mut heads =
+            (!is_lost).then_some(*anchor).into_iter().chain(near.map(|it| it.head.body));
         is_old && heads.any(|head| self.due_until(&head, 0) >= next)
     }
 
@@ -240,13 +246,48 @@ impl Job<'_> {
             self.reaching.block(end.blocks.saturating_sub(MAX_BRANCH_FILES * file_blocks));
         let links = deepest.map(|it| Search::new(self).links(end, it.head())).transpose()?;
         let (is_near, mut has_base) = (links == Some(Some(true)), has_base(branch, end));
-        self.fill_down(branch, lowest, |block| {
-            let previous = &block.label.previous;
-            has_base |= block.outline().is_some_and(|it| it.is_self_contained());
-            has_base
-                && (!is_near && previous.blocks.is_multiple_of(file_blocks)
-                    || self.is_in_log(previous))
-        })
+        let mut next = Some(lowest.clone());
+        while let Some(lowest) = next.take() {
+            let mut above_hole = None;
+            self.fill_down(branch, &lowest, |block| {
+                let previous = &block.label.previous;
+                has_base |= block.outline().is_some_and(|it| it.is_self_contained());
+                let is_lowest = has_base
+                    && (!is_near && previous.blocks.is_multiple_of(file_blocks)
+                        || self.is_in_log(previous));
+                above_hole = (!is_lowest).then(|| block.label.clone());
+                is_lowest
+            })?;
+            if let Some(above) = above_hole {
+                next = self.below_hole(&above)?.filter(|it| !self.is_in_log(it.head()));
+                next.iter().try_for_each(|block| {
+                    branch.fill_under(&above.head.body, std::slice::from_ref(block))
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The last block that the archive has of the same history, if it lacks the one before `above`.
+    fn below_hole(&self, above: &Label) -> io::Result<Option<SignedBlock>> {
+        let (search, mut doubts) = (Search::new(self), Doubts::default());
+        let Some(missing) = above.previous.blocks.checked_sub(1) else { return Ok(None) };
+        let file = missing / self.store.file_blocks();
+        for copies in search.files(file.saturating_sub(MAX_BRANCH_FILES)..=file)? {
+            let mut best = None;
+            for block in search.ends(&copies, missing, &mut doubts)? {
+                let is_same = block.label.head.incarnation == above.head.incarnation
+                    && block.head().closed <= above.previous.closed
+                    && self.may_trust(&block);
+                if search.links(&above.head.body, block.head())?.unwrap_or(is_same) {
+                    self.keep_better(&mut best, block);
+                }
+            }
+            if best.is_some() {
+                return Ok(best);
+            }
+        }
+        doubts.settle(self).map(|()| None)
     }
 
     fn is_in_log(&self, head: &Head) -> bool {

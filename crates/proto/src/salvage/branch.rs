@@ -95,7 +95,11 @@ pub(super) fn is_abandoned(store: &LogStore, head: &Head) -> Option<bool> {
         return Some(true);
     }
     if number < store.archived_until() {
-        return Log::new(&tail, &store.in_passing()).begins_with(head).ok().map(|is_in| !is_in);
+        let pages = store.in_passing();
+        let log = Log::new(&tail, &pages);
+        // Nothing leads back over a total loss.
+        (log.loss_before(tail.closed).ok()? < Some(head.closed)).then_some(())?;
+        return log.begins_with(head).ok().map(|is_in| !is_in);
     }
     Some(store.label(number)?.head.body.root != head.root)
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use inquest_check::seal::{LossKind, SealedLoss};
 use inquest_log::{
-    BlockInfo, Head, Log, Origin, PageRef, Read, Unchanged, UnchangedReader, Unread,
+    BlockInfo, Head, Log, Origin, PageId, PageRef, Read, Unchanged, UnchangedReader, Unread,
 };
 use inquest_roster::{Position, Rosters, Signed};
 use inquest_store::LogStore;
@@ -56,7 +56,8 @@ impl Judge {
         let (pages, (end, hole_end)) = (store.in_passing(), self.branch);
         // The limit on a lookup guards against a liar's log, and this is the node's own.
         let log = Log::new(&self.head, &pages).with_limit(usize::MAX);
-        let (present, branch) = (Present { log, store, rosters }, Log::new(&end, &at_hand));
+        let (present, branch) =
+            (Present { log, store, rosters, losses: &self.losses }, Log::new(&end, &at_hand));
         let stands = |it: &Stranded| !(Some(it.position) < hole_end && was_dropped(it, &branch));
         let in_order = |(one, _): &(Stranded, _), (other, _): &(Stranded, _)| {
             (one.position, one.tuple.key()).cmp(&(other.position, other.tuple.key()))
@@ -124,6 +125,7 @@ struct Present<'a> {
     log: Log<'a>,
     store: &'a LogStore,
     rosters: &'a Rosters,
+    losses: &'a [SealedLoss],
 }
 
 impl<'a> Since<'a> {
@@ -220,10 +222,16 @@ impl<'a> Since<'a> {
 impl Present<'_> {
     fn origin_at(&self, position: Position) -> Read<Origin> {
         let number = self.log.block_at(position)?.number;
-        let label_at = |number| self.store.any_label(number).ok_or(Unread::Missing(PageRef::NONE));
+        let label_at = |number| {
+            let page = PageRef { id: PageId::new(number, 0), ..PageRef::NONE };
+            self.store.any_label(number).ok_or(Unread::Missing(page))
+        };
         let label = label_at(number)?;
         let archived = self.store.expired_before()..self.store.archived_until();
         let previous = match number.checked_sub(1).filter(|it| archived.contains(it)) {
+            Some(before) if self.losses.iter().any(|it| it.took(before)) => {
+                label_at(before).ok().map(|it| it.head)
+            }
             Some(before) => Some(label_at(before)?.head),
             None => self.store.label_of(&label.previous).map(|it| it.head),
         };

@@ -82,25 +82,25 @@ impl Strays {
             context.send(store.owner(), CopyMessage::SealedStray(held.clone()));
         }
         if has_former_key {
-            for stray in proven_strays(store, rosters) {
+            for stray in proven_strays(&self.shown.1, store, rosters) {
                 context.send(store.owner(), CopyMessage::ProvenStray(stray.into()));
             }
         }
     }
 }
 
-/// The branches that the roster does not name, and that lead to a row from the archive.
-fn proven_strays(store: &LogStore, rosters: &Rosters) -> Vec<ProvenStray> {
-    let ends = store.branches().filter_map(|it| it.head()).filter(|it| !is_noted(rosters, it));
-    let prove = |end: Signed<Head>| {
-        HeldRow::archived(store).find_map(|seal| {
+/// Those `ends` that the roster does not name, and that lead to a row from the archive.
+fn proven_strays(ends: &[Signed<Head>], store: &LogStore, rosters: &Rosters) -> Vec<ProvenStray> {
+    let rows = Vec::from_iter(HeldRow::archived(store));
+    let prove = |end: &Signed<Head>| {
+        rows.iter().find_map(|seal| {
             let (sealed, pages) = (seal.row.as_ref()?.head.body, store.in_passing());
             leads_to(&end.body, &sealed, &pages).then_some(())?;
             let extension = Log::new(&sealed, &pages).extension(end.body.blocks).ok()?;
-            Some(ProvenStray { end: end.clone(), extension, seal })
+            Some(ProvenStray { end: end.clone(), extension, seal: seal.clone() })
         })
     };
-    ends.take(MAX_SHOWN).filter_map(prove).collect()
+    ends.iter().filter(|it| !is_noted(rosters, it)).filter_map(prove).collect()
 }
 
 /// Whether no block of a later incarnation follows the row's head without a gap.
