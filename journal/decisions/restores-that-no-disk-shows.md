@@ -17,5 +17,6 @@ Each needs a fact from outside those bytes.
 
 - **The file system knows of most restores,** and [is now asked](../bugs/a-copied-fleet-passed-for-a-power-cut.md). A copy counts as a possible loss, and not as a mark: else each move of a whole fleet to other volumes would halt it until `recover`. Images and snapshots stay unseen.
 - **Founding could take the operator's word,** such as a token that the first start uses up. Then a fleet would no longer start from its roster and keys alone.
-- **An era could list the nodes that answered from sound disks.** A second `recover` could then spare their downtime, which it now [puts in doubt](../runs/data-safety-on-format-5.md#5000-fresh-sequences). That needs a roster format.
+- **An era could list the nodes that answered from sound disks.** A second `recover` could then spare their downtime, which it now [puts in doubt](../runs/data-safety-on-format-5.md#5000-fresh-sequences). That was tried without a format, by sparing each node that the last era had heard and not doubted. The three sequences then held, and so did every test of losses.
+  But a restore that is neither marked nor named leaves the same disk as that downtime, and its write was then lost in silence. So the gap stays, and `a_late_disk_puts_a_node_in_doubt_whose_restore_was_neither_marked_nor_named` guards it.
 - **Unlinked branches of different eras** are now ordered by era. Within one era only their dates are left.

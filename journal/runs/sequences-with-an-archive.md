@@ -9,10 +9,12 @@ A write counts as destroyed only if no disk and no object has its block.
 - [The archive had no proof of sealing.](../bugs/the-archive-had-no-proof-of-sealing.md)
 - [One rotten block hid its file.](../bugs/a-rotten-block-hid-its-file.md)
 - A branch from the archive went back only to a snapshot. Its owner could not find the fork, so a drop became a `CONFLICT` (482, 1064). It now goes back to the fork, if that is within 24 files.
+- A witness left the start of a lost log in the archive, since the new log had a snapshot. The owner then waited for that start for ever (2283).
+- To order a late write, an owner needed the label of an archived block whose loss it had accepted. It never got ready (2227).
 
 ## Where the judge is more lenient with a store
 
 - A write that has expired counts as destroyed after any fault of a disk.
 - A question's lookback is cut to the time that has not expired.
 - A write whose block could not be read when it was confirmed is not judged.
-- The operator waits after mending the store, for as long as it has lied.
+- The operator waits after mending the store, for as long as it has lied, and makes one more visit.

@@ -34,6 +34,11 @@ impl Fetch {
         rosters: &Rosters,
         sealed: Option<Head>,
     ) -> Option<Vec<SignedBlock>> {
+        let is_above = |it: &LogStore| {
+            it.label(self.head.blocks).is_some_and(|next| next.previous.root == self.head.root)
+        };
+        let branch = store.branches().find(is_above).filter(|_| !is_above(store));
+        let store = branch.as_ref().unwrap_or(store);
         let aside = store.label_of(&self.head).filter(|_| !store.has(&self.head));
         let stored = || store.label(store.last_before(self.head.blocks.checked_sub(1)?)?);
         let label = aside.and_then(|it| store.label_of(&it.previous)).or_else(stored)?;
