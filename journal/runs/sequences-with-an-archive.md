@@ -11,6 +11,18 @@ A write counts as destroyed only if no disk and no object has its block.
 - A branch from the archive went back only to a snapshot. Its owner could not find the fork, so a drop became a `CONFLICT` (482, 1064). It now goes back to the fork, if that is within 24 files.
 - A witness left the start of a lost log in the archive, since the new log had a snapshot. The owner then waited for that start for ever (2283).
 - To order a late write, an owner needed the label of an archived block whose loss it had accepted. It never got ready (2227).
+- A listed branch whose copies were all lost was not taken from the archive again (2398).
+
+## Still open
+
+None of these is silent.
+
+| seeds | what happens |
+|---|---|
+| 2265, 2412, 2784, 10112, 10303, 10331 | A node is retired between `--without-archive` and the store's return. Its witnesses take the branch, but nothing asks for the `recover` that would list it. Its time stays a gap. |
+| 2023, 2309, 10120, 10247 | A node whose own disk is sound admits a lost span after the others were restored. The judge calls that unfair. Not traced to the end. |
+| 2418, 2576 | After several losses in a row, a write that only the store has stays a gap. Untraced. |
+| 2588 | After two total losses, `status` asks for `recover` again and again. |
 
 ## Where the judge is more lenient with a store
 

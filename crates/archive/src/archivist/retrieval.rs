@@ -218,6 +218,10 @@ impl Job<'_> {
 
     /// A branch that it has already is only taken further down, if the store failed to give the rest before.
     fn take_branch(&self, end: &SignedBlock) -> io::Result<()> {
+        // The roster may list one whose copies have all been lost since.
+        if let Some(listed) = self.store.branch(end.head()).filter(|it| it.head().is_none()) {
+            listed.append_after(None, end)?;
+        }
         let search = Search::new(self);
         for branch in self.store.branches() {
             if let Some(head) = branch.head().map(|it| it.body)

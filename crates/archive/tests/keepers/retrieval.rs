@@ -48,7 +48,8 @@ fn a_copy_that_is_later_or_of_another_history_stays_as_it_is() {
 fn only_what_the_owner_has_signed_is_taken() {
     let (objects, _) = archived();
     let mut forged = slice(2 * FILE..2 * FILE + 9);
-    forged[8].label.head.signature = forged[7].label.head.signature;
+    let signature = slice(0..1)[0].label.head.signature;
+    forged.iter_mut().for_each(|block| block.label.head.signature = signature);
     let [catalog, _] = upload(&objects, "end", &forged);
     objects.create(&catalog.replace("00000002", "99999999"), "junk".into()).unwrap();
     for nonce in 0..8 {
