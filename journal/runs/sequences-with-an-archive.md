@@ -19,7 +19,7 @@ None of these is silent.
 
 | seeds | what happens |
 |---|---|
-| 2265, 2412, 2784, 10112, 10303, 10331 | A node is retired between `--without-archive` and the store's return. Its witnesses take the branch, but nothing asks for the `recover` that would list it. Its time stays a gap. |
+| 2265, 2412, 2784, 10112, 10303, 10331 | A node is retired between `--without-archive` and the store's return. Its witnesses take the branch, but nothing asks for the `recover` that would list it. Its time stays a gap until `recover --trust-tail`. A plain one was not tried. |
 | 2023, 2309, 10120, 10247 | A node whose own disk is sound admits a lost span after the others were restored. The judge calls that unfair. Not traced to the end. |
 | 2418, 2576 | After several losses in a row, a write that only the store has stays a gap. Untraced. |
 | 2588 | After two total losses, `status` asks for `recover` again and again. |
