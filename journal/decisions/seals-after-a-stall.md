@@ -54,16 +54,23 @@ So the links were not the limit, and **pieces through all notaries were not buil
 | 600 nodes at 16 MB/s, a pause of 28 s: the largest changes | 2,636 KB | under 1,024 KB |
 | The same with 8 s: nodes passed by | 19 | 0 |
 | 2,400 nodes at 40 MB/s, 30 s, before the changes to catching up | not run | back after 13.5 s, 9 passed by, none at the start |
+| 2,400 nodes at 70 MB/s, 180 s | not run | back after 1.5 s, 1 passed by, changes of up to 1,362 KB |
 | `measure_slow_machines`: seconds behind at its six paces | 2.5, 3.9, 4.2, 4.7, 6.8, 34 | 2.5, 2.7, 7.4, 4.5, 8.9, 55 |
 
 The pauses of 8 s began at different points of a seal. At 40 MB/s a usual seal of 2,400 nodes fills the links for a second, which is slower than the real machines.
-That run now takes 6 minutes of CPU, since its machines share the signatures that they have checked.
+Such a run now takes 6 to 8 minutes of CPU, since its machines share the signatures that they have checked.
 
 **Cost.** In a fleet of thousands, questions about a stall of 10 to 32 s now read the nodes' logs, as those about longer ones did. The slowest machines fare somewhat worse, since a leader whose link is full for over 2 s looks dead.
 
-**A wrong guess:** that every late leader should wait for missing reports. With seven nodes and a slow disk, the wait for two dead ones put the horizon past 10 s. The wait now grows with the fleet.
+The runs of 2,400 nodes end 15 s after the horizon is back, before most notes have come. The one node that was passed by is untraced.
+On 240 real idle nodes, `slow_lost_quorum_outlasts_its_cause` was back within 4 s with nobody overdue. It was not run at its 1,500.
+
+**Wrong guesses.** "Notes in turns add a third to a seal." At 2,400 nodes they made it 2 MB, and the run with 180 s had four changes of leader in 15 s. With at most 384 KB a seal it has one, and the notes take 90 s.
+Another was that every late leader should wait for missing reports. With seven nodes and a slow disk, the wait for two dead ones put the horizon past 10 s. The wait now grows with the fleet.
 
 ## What is left
 
 - A node that starts rebuilds its state only after it has seen a seal. That took 13% of a machine's CPU in the cold start, and `status` meanwhile still says what the node last waited for.
+- A seal that takes 1.4 to 1.7 s at 2,400 nodes still leaves the next round too little time. To give it more would cost the margin for a lying successor.
+- The liars that aim at complaints, fetches and timeouts are in the seal's test fleet, and not in `inquest lab`.
 - Changes still cross 40 links in turn. Pieces through all notaries would make that two.

@@ -14,10 +14,10 @@ const FLEET_BYTES: usize = 2 << 20;
 /// What it takes to show a block's header.
 const HEADER_BYTES: usize = 76;
 
-/// The notes that a stall has held back add this much to a seal for each node, which is about a third,
-/// and at least what a fleet of 200 would.
+/// The notes that a stall has held back add this much to a seal for each node, counting from 200 to 1,000. A larger
+/// fleet's seals cross more links, and would otherwise be late.
 const NOTES_BYTES_PER_NODE: usize = 384;
-const FEWEST_NODES: usize = 200;
+const COUNTED_NODES: [usize; 2] = [200, 1_000];
 
 /// When a node brings the notes that a stall has held back. It goes by seals and not by time, so that
 /// slow seals do not grow.
@@ -47,7 +47,8 @@ impl Turn {
             && (notes.bytes() + notes.headers() * HEADER_BYTES) * nodes > FLEET_BYTES;
         // Such notes speak only from the head's end on, whenever they come.
         let is_late = !NotesProof::can_bind((&row.head.body, row.notes.as_ref()), head);
-        let turns = notes.bytes() * nodes / (NOTES_BYTES_PER_NODE * nodes.max(FEWEST_NODES));
+        let seal_bytes = NOTES_BYTES_PER_NODE * nodes.clamp(COUNTED_NODES[0], COUNTED_NODES[1]);
+        let turns = notes.bytes() * nodes / seal_bytes;
         let own = turns as u64 * u64::from(self.lot) / u64::from(u16::MAX);
         (is_large || is_late && turns > 0)
             && self.stalled_at.is_some_and(|stalled_at| seal.height.abs_diff(stalled_at) <= own)
