@@ -46,7 +46,7 @@ Trials and the planner already run in the one model. What was left is the rehear
 ## Mending the model after an edit
 
 Behind a failed condition, each input is tried, and the rules' ways are then read at other nodes than the asked one. Each trial searched for the asked node's route alone, which wiped all other routes,
-and the read then worked them all out from nothing. `Model::mend_at_once`, [since replaced](trials-beside-pins-that-flap.md), had such a trial mend only the routes that its edit reaches.
+and the read then worked them all out from nothing. `Model::mend_at_once` has such a trial mend only the routes that its edit reaches.
 
 | on 2,400 nodes | searched | mended |
 |---|---|---|

@@ -23,7 +23,7 @@ No trial is left out, and each counts for the same work as before. So the budget
 
 | change | where |
 |---|---|
-| Without such a pin, a search sets out from the nearest of the last eight states. The planner's trials first try a short search for the asked node. | `rules/src/model/paths/earlier.rs` |
+| Without such a pin, a search sets out from the nearest of the last eight states. | `rules/src/model/paths/earlier.rs` |
 | Offers are kept, by the sender's value and the fingerprints of both ends. Only a watched sender is looked up among the pins. | `offers.rs` |
 | A search that is back in an earlier state counts the remaining flips without running them, and releases the same pin. | `flips.rs` |
 | What a liar's rules gave before each change is kept for later tries. | `explain/src/leads/owed.rs` |
@@ -59,6 +59,9 @@ The sorting of gaps was 14% of the samples in the `why`s of withdrawals with a q
 ## Wrong guesses
 
 - **That trials were slow for setting out from the start each time.** That was built first, and gained a tenth. A line for each search then showed that the dear ones all had a pin.
+- **That a trial which mends all values should first try a short search for the asked node.** The figures above include that. But the trials behind a dead end read other nodes each time, so they paid for both:
+  the search was a quarter of one such verdict. It was [taken out again](trials-beside-pins-that-flap.patch). That question went from 575 ms to 286, and the worst of fleet A from 872 to 497,
+  though the machine was less busy by then. The mean and p99 of fleet A's `why-not`s stayed the same.
 - **That the typical verdict is worth the effort.** On 1,000 written nodes half of its 17 ms are tasks that it runs because their pages are at hand. No part of the rest has a tenth.
 
 ## Not built
@@ -72,8 +75,8 @@ The sorting of gaps was 14% of the samples in the `why`s of withdrawals with a q
 
 ## What stands in the way
 
-- **The budget of a test** is 2²⁴ units, or 350,000 changed values, on a fleet of any size. The worst question now takes about 2 µs for each, and so 0.7 s. To get under 250 ms, the planner must need fewer trials.
+- **The budget of a test** is 2²⁴ units, or 350,000 changed values, on a fleet of any size. The worst question now takes 0.5 to 0.7 s, which is up to 2 µs for each. To get under 250 ms, the planner must need fewer trials.
 - **With a quarter silent,** the slowest question is 74 tries of 25 ms. That is the search for leads, which goes hop by hop.
 - **`wide` and its offline check are not set by the verdict.** Of all the CPU of `lab bench wide` on 40 nodes, with 49,500 vertices and the check of the saved answer, tries had 8% and the tasks for single logs 62%.
-  `deep` was not profiled.
+  For `deep` on 24 nodes, tries had 4%. Both ran on four cores, so what runs on one core alone weighs more on a larger machine.
 - **An hour of a prefix that flaps** is still partial, since a lookup reads at most 100,000 changes of a tuple. That comes before the verdict, and was not worked on.

@@ -181,9 +181,9 @@ impl<'g, 'w> Runner<'g, 'w> {
         self
     }
 
-    /// See [`Model::mend_if_long`].
-    pub fn mend_if_long(&mut self) {
-        self.model.mend_if_long();
+    /// See [`Model::mend_at_once`].
+    pub fn mend_at_once(&mut self) {
+        self.model.mend_at_once();
     }
 
     /// Leaves it one of so many parts of the work that trials may take.

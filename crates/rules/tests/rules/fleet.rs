@@ -405,7 +405,7 @@ fn measure_one_prefix_on_2400_nodes() {
         }
         lap("3 a thousand cuts");
         let mut mending = model.clone();
-        mending.mend_if_long();
+        mending.mend_at_once();
         for (name, model) in
             [("3a a hundred cuts, searched", &mut model), ("3b mended", &mut mending)]
         {

@@ -103,7 +103,7 @@ fn it_ends_as_a_model_that_follows_every_message_does() {
         let mut runs = [Model::new, Model::without_shortcuts]
             .map(|new| (new(slice(program), NODES.into()), ChaCha8Rng::seed_from_u64(seed)));
         if seed >= 90 {
-            runs[0].0.mend_if_long();
+            runs[0].0.mend_at_once();
         }
         assert_eq!(runs[0].0.shares_topology().is_some(), *is_shared, "{edits:?}");
         for _ in 0..100 {

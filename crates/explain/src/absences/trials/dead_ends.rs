@@ -172,7 +172,7 @@ impl<'w> Graph<'w> {
             && !self.is_given(&absent)
             && self.root != Some(at);
         let mut runner = Runner::of(self, at, &absent, is_recursive);
-        runner.mend_if_long();
+        runner.mend_at_once();
         // What a message in flight will alter is the effect of no edit.
         runner.graph.wanted.is_empty().then(|| runner.trial(&[]).ok())?;
         let before = Stoppage::of(&runner.ways(node, &absent, true)?);

@@ -281,7 +281,7 @@ impl Tester<'_, '_> {
         }
         self.try_at_deadlines()?;
         if self.causes.len() <= FEW_CAUSES {
-            self.each(|it| it.runner.mend_if_long());
+            self.each(|it| it.runner.mend_at_once());
             let most_work = self.most_for_guessing();
             self.for_each_left(|tester, at| tester.plan(at, most_work))?;
         }

@@ -83,13 +83,8 @@ impl<'m> Search<'m> {
     }
 
     /// The values of the `doubted` nodes may have lost their grounds. The `edited` are among them. Returns
-    /// how many turns it took, and gives up once those are over the `most`.
-    pub fn run(
-        mut self,
-        edited: &[NodeId],
-        doubted: &[NodeId],
-        most: usize,
-    ) -> Result<usize, Flapping> {
+    /// how many turns it took.
+    pub fn run(mut self, edited: &[NodeId], doubted: &[NodeId]) -> Result<usize, Flapping> {
         let mut emptied = doubted.to_vec();
         for &node in doubted {
             if let Some(Selected { tuple, from, .. }) = self.selections[node].clone()
@@ -112,7 +107,7 @@ impl<'m> Search<'m> {
                 return Err(Flapping(self.watched[at].0, self.watched[at].1));
             }
             (self.due[node.index()].after, self.taken) = (0, self.taken + 1);
-            if self.tables.work_left.get() == 0 || self.taken > most {
+            if self.tables.work_left.get() == 0 {
                 break;
             }
             let Some(best) = self.take_turn(node, distance) else { continue };
