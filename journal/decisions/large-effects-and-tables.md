@@ -27,7 +27,13 @@ A storm of 33,343 vertices on 100 nodes with five liars did not gain: 5.6 s befo
 
 Fifty clients ask for one table at different times, and another for one route five times a second. See [the bug](../bugs/listings-held-up-small-questions.md).
 
-With 3,000 routes, the small questions took 2.0 s at the median and 3.0 s at worst. With 12,000, they took 4.7 and 7.2 s.
+| routes | one queue: the small questions | two queues |
+|---|---|---|
+| 3,000, one run each | 2.0 s at the median, 3.0 s at worst | 0.3 s, 0.7 s |
+| 12,000, three and four runs | 4.7 s and 7.2 s in one run. In the others, nine in ten were refused. | 0.1 to 0.8 s, and 1.2 to 2.3 s. None was refused. |
+
+With 12,000 routes, both builds refused some of the tables as busy: 1 to 15 before, and 2 to 27 after. Those were sent with the rest, but had their refusal only after 1.5 to 2.6 s.
+They probably reached the queue once it had stood for a second, which was not traced.
 
 ## What stands in the way
 
