@@ -186,10 +186,14 @@ mod tests {
             tokio::time::sleep(Duration::from_secs(1)).await;
             waited
         };
-        let listings =
-            futures_util::future::join_all((0..50).map(|_| ask(Kind::Listing, Duration::ZERO)));
-        let (listings, pointed) = tokio::join!(listings, ask(Kind::Pointed, LOOK_AGAIN));
-        assert!(listings[49] > Duration::from_secs(5) && pointed.is_zero(), "{pointed:?}");
+        let listings = futures_util::future::join_all(
+            (0..50).map(|number| ask(Kind::Listing, number * Duration::from_millis(2))),
+        );
+        let (listings, pointed) = tokio::join!(listings, ask(Kind::Pointed, 2 * LOOK_AGAIN));
+        assert!(
+            listings[49] > Duration::from_secs(5) && pointed.is_zero(),
+            "{listings:?}, {pointed:?}"
+        );
     }
 
     /// Twice as many questions come as get a turn, and their threads have so many of eight cores. Gives the
