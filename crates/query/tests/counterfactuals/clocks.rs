@@ -393,11 +393,15 @@ fn a_successor_is_named_only_if_it_came_within_the_window() {
 
 #[test]
 fn a_standby_that_lapsed_and_was_removed_has_both_as_causes() {
-    for first in [&[1][..], &[]] {
+    for (first, seconds) in [&[1][..], &[]].into_iter().cartesian_product(4..8) {
         let all = [first, &[2, 3]].concat();
         let rest = [first, &[3]].concat();
-        let phases =
-            [(4, &all[..], ""), (5, &rest, ""), (5, &[3], "drop r-0 member(r-2)"), (1, &[3], "")];
+        let phases = [
+            (4, &all[..], ""),
+            (5, &rest, ""),
+            (seconds, &[3], "drop r-0 member(r-2)"),
+            (1, &[3], ""),
+        ];
         let answer = answer(&members(THIRD, &phases), "why-not r-0 leader(r-2, _)");
         let causes = tested_causes(&answer);
         assert!(causes.contains(&"r-2 beat(104)".to_owned()), "{}", screen(&answer));
@@ -409,18 +413,12 @@ fn a_standby_that_lapsed_and_was_removed_has_both_as_causes() {
 
 #[test]
 fn a_clock_that_stalled_with_a_holder_does_not_run_out_when_that_goes_on_first() {
-    let rules = "
-input clock(-> now: int). input beat(-> tick: int). derived alive().
-rule check: alive() :- beat(Tick), clock(Now), Now <= Tick + 1.
-nodes 1
-";
     for seconds in [3, 9] {
-        let second = |it| format!("put r-0 beat({it})\nput r-0 clock({})\nwait 1000\n", it + 2);
-        let story = format!(
-            "{rules}{}wait 7000\nput r-0 beat({seconds})\n",
-            (0..seconds).map(second).join("")
-        );
-        let answer = answer(&story, "why r-0 alive()");
-        assert_eq!(causes(&answer), [format!("r-0 beat({seconds})")], "{}", screen(&answer));
+        let second =
+            |it| format!("put r-1 beat({it})\nwait 0\nput r-0 clock({})\nwait 1000\n", it + 4);
+        let beats = (0..seconds).map(second).join("");
+        let story = format!("{MEMBERS}{beats}wait 7000\nput r-1 beat({seconds})\n");
+        let answer = answer(&story, "why r-0 live(r-1)");
+        assert_eq!(causes(&answer), [format!("r-1 beat({seconds})")], "{}", screen(&answer));
     }
 }

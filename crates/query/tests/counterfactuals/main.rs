@@ -102,6 +102,13 @@ fn a_drop_that_repeats_one_just_before_has_its_removal() {
     assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
 }
 
+/// A holder beats as slowly as ever, beside a clock that has stalled since its last beat.
+#[test]
+fn a_slow_beat_does_not_make_a_clock_overdue() {
+    let sweep = Sweep::run(10_173_000_104, 1, &[Verb::Why, Verb::WhyNot], 0);
+    assert!(sweep.finds.is_empty(), "wrong answers: {}", sweep.counts());
+}
+
 #[test]
 fn resets_new_rules_addresses_and_large_groups_alter_no_cause_wait_or_effect() {
     let verbs = [Verb::Why, Verb::WhyLate, Verb::Effects, Verb::Get, Verb::History];

@@ -237,11 +237,11 @@ impl Tester<'_, '_> {
     fn test_all(mut self, gaps: usize) -> Option<Found> {
         let omitted = self.find_omitted();
         let ended = self.seek_cures();
-        let cures = std::mem::take(&mut self.cures).into_iter().map(|(mut cure, shows)| {
-            let flaw = self.vet(&mut cure);
-            self.describe(&cure, shows, flaw)
-        });
-        let cures = cures.collect();
+        let mut cures = self.vetted();
+        if cures.iter().map(|it| it.flaw).all_equal_value() == Ok(Some(Flaw::TurnsClockBack)) {
+            self.seek_cures_that_keep_the_time();
+            cures.extend(self.vetted());
+        }
         if !self.graph().wanted.is_empty() {
             self.ask_for_histories();
             return None;
@@ -258,6 +258,28 @@ impl Tester<'_, '_> {
             is_whole: is_whole && heard.is_empty(),
             given_up,
         })
+    }
+
+    fn vetted(&mut self) -> Vec<Cure> {
+        let cures = std::mem::take(&mut self.cures).into_iter().map(|(mut cure, shows)| {
+            let flaw = self.vet(&mut cure);
+            self.describe(&cure, shows, flaw)
+        });
+        cures.collect()
+    }
+
+    /// A cause that has passed needs no further cure, but the answer needs one that can be applied.
+    fn seek_cures_that_keep_the_time(&mut self) {
+        let passed =
+            self.causes.iter_mut().map(|it| std::mem::take(&mut it.has_passed)).collect_vec();
+        self.keeps_the_time = true;
+        for at in 0..self.causes.len() {
+            let first = self.causes[at].first_remedy.take();
+            self.causes[at].first_remedy = first.filter(|it| !self.is_ruled_out(it));
+        }
+        // A trial that has run out of work has seen to a `LIMIT` line.
+        _ = self.seek_cures();
+        self.causes.iter_mut().zip(passed).for_each(|(it, passed)| it.has_passed |= passed);
     }
 
     /// In a try that is lost: asks for the earlier values of all causes that are left, or each would cost another.
@@ -450,7 +472,7 @@ impl Tester<'_, '_> {
 
     /// Keeps a cure that needs each of its edits, if it shows a further cause.
     fn note(&mut self, cure: Vec<Remedy>) -> Result<(), Stop> {
-        if cure.iter().any(|it| self.removes_the_goal(it)) {
+        if cure.iter().any(|it| self.removes_the_goal(it) || self.is_ruled_out(it)) {
             return Ok(());
         }
         let mut shows = cure.iter().flat_map(|it| self.undone_by(it)).unique().collect_vec();

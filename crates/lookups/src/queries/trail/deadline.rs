@@ -179,7 +179,7 @@ impl Overdue {
             let is_due = match () {
                 () if tick.time.ms_since(pace.given.time) < RACE_MS => false,
                 // Both have stood still for as long, and one is merely the first to go on.
-                () if pace.has_risen() && clock.has_stalled_since(pace.given.time) => false,
+                () if is_gauge && clock.is_first_since(pace.given.time) => false,
                 () if is_gauge => kept_pace && pace.is_overdue_at(tick.time),
                 () if pace.has_risen() => is_steady && is_lease || pace.is_overdue_at(tick.time),
                 // A peer's first word may be all that there is of a lease.

@@ -1,10 +1,10 @@
 //! What failed to happen before a deadline is named beside the tick that passed it.
 
-use inquest_check::answer::{Kind, Vertex};
+use inquest_check::answer::{Kind, Outcome, Vertex};
 use inquest_roster::Time;
 use itertools::Itertools;
 
-use super::{Cause, Hearing, Mistake, forbid, time};
+use super::{Cause, Hearing, Mistake, forbid, require, time};
 use crate::case::Verb;
 use crate::cures::Cures;
 use crate::facts::{Edit, Pattern};
@@ -19,8 +19,10 @@ impl Hearing<'_> {
         let made_up = said.find(|&it| self.ticks_at(it).is_empty());
         forbid("has a deadline at which no clock ticked", made_up.map(|it| it.to_string()))?;
         // The causes of an absence must stand, so a later tick speaks for an earlier one.
-        for at in (0..self.causes.len()).filter(|_| verb == Verb::WhyNot) {
-            let tick = self.causes[at].change.filter(|&it| self.passed_a_deadline(it));
+        let is_absent = verb == Verb::WhyNot && self.answer.outcome != Some(Outcome::Happened);
+        for at in (0..self.causes.len()).filter(|_| is_absent) {
+            let tick = self.causes[at].change.filter(|_| self.causes[at].vertex.ran_out.is_none());
+            let tick = tick.filter(|&it| self.passed_a_deadline(it));
             if let Some(tick) = tick {
                 self.causes[at].change = past.last_of(&past.changes[tick].key);
             }
@@ -29,15 +31,9 @@ impl Hearing<'_> {
             |at: usize| verb != Verb::WhyNot || past.last_of(&past.changes[at].key) == Some(at);
         for cause in self.causes.extract_if(.., |it| it.vertex.ran_out.is_some()).collect_vec() {
             let ran_out = time(cause.vertex.ran_out.as_deref().expect("it has run out"));
-            // A further change may have come in the millisecond in which the tick arrived.
-            let rounds =
-                [ran_out, ran_out.minus_ms(1)].into_iter().filter_map(|it| past.last_by(it));
+            let round = past.round(past.last_by(ran_out).expect("a tick is a change"));
             let is_tick = |it: usize| self.has_risen_twice(it) && self.would_matter(&cause, it + 1);
-            let round = rounds.map(|it| past.round(it)).find(|it| it.clone().any(is_tick));
-            let round = round.ok_or(Mistake {
-                kind: "names a renewal that was not due",
-                detail: cause.show(),
-            })?;
+            require(round.clone().any(is_tick), "names a renewal that was not due", cause.show())?;
             let is_clock = |it: usize, at: usize| past.changes[it].key == past.changes[at].key;
             let span = past.episode(round.start).start.min(self.window.start)..past.end();
             for at in
@@ -207,9 +203,10 @@ impl Hearing<'_> {
         let Some((&Value::Int(number), rest)) = row.split_last() else { return false };
         // Tuples that only pass the number on differ in their values, and not in their keys.
         let reach = past.reach([self.question.pattern.clone()]);
-        // A cure is run elsewhere, and shows that its cause bears on the question.
-        let is_shown = cause.vertex.is_untested() || self.has_a_cure(cause);
-        let counts = |key: &_| is_shown || reach.has(key);
+        let counts = |key: &_| cause.vertex.is_untested() || reach.has(key);
+        // The tuple may have had other obstacles too. A cure only says which to lift.
+        let mut lifted = self.edits_of_cures().collect_vec();
+        lifted.iter_mut().for_each(|cure| cure.retain(|it| it.0 != key));
         let choices = self.named().map(|it| &past.changes[it]).filter(|it| past.is_choice(&it.key));
         let choices = choices.flat_map(|it| [it.done(), it.undone()]).collect_vec();
         let held = |edit: Edit| {
@@ -217,6 +214,10 @@ impl Hearing<'_> {
             (
                 past.model.results(&fleet).into_keys().filter(counts).sorted().collect_vec(),
                 self.value(&fleet),
+                lifted
+                    .iter()
+                    .map(|it| self.value(&past.with(moment, it.iter().chain([&edit]))))
+                    .collect_vec(),
                 choices.iter().map(|it| past.allows(&fleet, it)).collect_vec(),
             )
         };

@@ -93,8 +93,11 @@ impl Hearing<'_> {
 
     /// Whether a cure that the answer returns undoes a cause.
     pub(super) fn has_a_cure(&self, cause: &Cause) -> bool {
-        let edits = self.cures().flatten().flat_map(|it| self.edits_for(it)).flatten();
-        edits.into_iter().any(|edit| self.undoes(&edit, cause.vertex))
+        self.edits_of_cures().flatten().any(|edit| self.undoes(&edit, cause.vertex))
+    }
+
+    pub(super) fn edits_of_cures(&self) -> impl Iterator<Item = Vec<Edit>> {
+        self.cures().map(|cure| cure.iter().flat_map(|it| self.edits_for(it)).flatten().collect())
     }
 
     fn cures(&self) -> impl Iterator<Item = &Vec<answer::Edit>> {

@@ -32,6 +32,8 @@ pub(super) struct Tester<'g, 'w> {
     by_node: HashMap<Option<NodeId>, Vec<usize>>,
     /// Each with the places of the causes that it shows.
     pub cures: Vec<(Vec<Remedy>, Vec<usize>)>,
+    /// Set once only cures are sought that turn no clock back.
+    pub keeps_the_time: bool,
     /// Set if only the longest prefix that a node has counts.
     is_by_address: bool,
     /// With `--gone`, the keys of the matches, of which one is to go.
@@ -78,6 +80,7 @@ impl<'g, 'w> Tester<'g, 'w> {
             causes,
             by_node: by_node.into_iter().collect(),
             cures,
+            keeps_the_time: false,
             is_by_address,
             standing: None,
             old_rules,
@@ -260,6 +263,7 @@ impl<'g, 'w> Tester<'g, 'w> {
                 self.deliveries.iter().filter(|it| self.causes[at].is_undone_by(it)).cloned(),
             );
         }
+        all.retain(|it| !self.is_ruled_out(it));
         all.into_iter().filter(|it| self.renews(at, it) != Some(false)).unique().collect()
     }
 

@@ -56,6 +56,10 @@ impl Tester<'_, '_> {
             && graph.names_the_subject(key)
     }
 
+    pub(super) fn is_ruled_out(&mut self, remedy: &Remedy) -> bool {
+        self.keeps_the_time && self.turns_a_clock_back(remedy) == Some(true)
+    }
+
     /// Whether it drops or lowers the Unix time, or a number that keeps rising. It may take back just the last rise, if that was out of step.
     fn turns_a_clock_back(&mut self, remedy: &Remedy) -> Option<bool> {
         let Remedy::Edit(Edit { node, key, to }) = remedy else { return None };

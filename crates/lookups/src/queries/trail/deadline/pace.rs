@@ -106,10 +106,9 @@ impl Pace {
         self.last_rise() as f64 > usual as f64 * JUMP && self.haste() > UNSTEADY
     }
 
-    /// Whether its last rise was slow in coming, and the only one since some time.
-    pub(super) fn has_stalled_since(&self, time: Time) -> bool {
-        let before = self.rises.first().map(|it| self.given.time.minus_ms(it.1));
-        self.haste() < 1.0 / UNSTEADY && before <= Some(time.plus_ms(RACE_MS))
+    /// Whether its last rise is the only one since some time.
+    pub(super) fn is_first_since(&self, time: Time) -> bool {
+        self.rises.first().is_none_or(|it| self.given.time.minus_ms(it.1) <= time.plus_ms(RACE_MS))
     }
 
     /// Whether by some time it had waited for longer than it mostly did between its rises.
