@@ -188,7 +188,8 @@ fn only_a_recovery_moves_a_halted_cluster_past_the_second_format() {
     });
     assert_eq!(upgrade(&site), (Format::Second, 0));
     site.recover(&notaries);
-    assert_eq!(upgrade(&site), (Format::LATEST, 1));
+    assert_eq!(site.dir.rosters().unwrap().format(), Format::Fifth);
+    assert_eq!(upgrade(&site), (Format::LATEST, 2));
     site.sealed_now();
     assert_eq!(site.run(&["get", "r-7", "originate(_)"])["tuples"][0], "originate(10.4.0.0/16)");
 }
