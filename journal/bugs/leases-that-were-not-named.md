@@ -21,7 +21,7 @@ Where neither number's key names the thing, nothing tells which is the clock, so
 | | now | still looser than in 0.6.0 |
 |---|---|---|
 | `overdue.rs` | A listed cure no longer shows that a renewal was due. The judge's own model must show that, if need be with the cure's other edits made. A tick a millisecond earlier no longer counts. A renewal, or a cause of what did happen, is never taken for a later tick. | A renewal is due if it alters what allows a named choice (seed 10173000014), or only once another obstacle is lifted (10173000036, 10573000296). Those answers are right. The tick at the deadline stands for the latest, as the manual says. |
-| `remedies.rs` | A tested cause with no cure needs the `LIMIT` line, and the judge's model must agree that no cure keeps the time. | That case itself, since 0.6.0 listed such cures. The judge still faults seed 10975100038, whose only cure does turn a clock back. |
+| `remedies.rs` | A tested cause with no cure needs the `LIMIT` line, and the judge's model must agree that no cure keeps the time. | That case itself, since 0.6.0 listed such cures. The judge faults seeds 10975100038 and 10988200072, whose only cure does turn a clock back, probably since its model also counts a choice that is forced. |
 
 **Left.** Where the tuple never stood and lacks something else too, the answer names the latest tick and not the deadline's. A condition behind a missing tuple does not say which records it has tested.
 

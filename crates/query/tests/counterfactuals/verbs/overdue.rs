@@ -204,9 +204,13 @@ impl Hearing<'_> {
         // Tuples that only pass the number on differ in their values, and not in their keys.
         let reach = past.reach([self.question.pattern.clone()]);
         let counts = |key: &_| cause.vertex.is_untested() || reach.has(key);
-        // The tuple may have had other obstacles too. A cure only says which to lift.
+        // The tuple may have had other obstacles too. A cure only says which to lift, and others have gone since.
         let mut lifted = self.edits_of_cures().collect_vec();
-        lifted.iter_mut().for_each(|cure| cure.retain(|it| it.0 != key));
+        let later = self.named().filter(|&it| it >= moment && !self.has_risen_twice(it));
+        for cure in &mut lifted {
+            cure.splice(..0, later.clone().map(|it| past.changes[it].done()));
+            cure.retain(|it| it.0 != key);
+        }
         let choices = self.named().map(|it| &past.changes[it]).filter(|it| past.is_choice(&it.key));
         let choices = choices.flat_map(|it| [it.done(), it.undone()]).collect_vec();
         let held = |edit: Edit| {
