@@ -4,8 +4,8 @@
 
 | question | vertices | before (`daa4e96b`) | after |
 |---|---|---|---|
-| `why-not --gone` of the last task of a chain of 3,000 | 101,984 | 11 tries at the verdict, 18 s of CPU, 18 to 33 s | 5 tries, 7.0 s of CPU, 5.2 s; the same answer |
-| `why-not` of a job of 20,000 tasks that feed one, with a failed disk | 50,008 | Its trials ran out after 7.3 s of CPU: the cause was untested, with no cure | 8.5 s of CPU, 8 s; tested, with a cure of 5,002 edits |
+| `why-not --gone` of the last task of a chain of 3,000 | 101,984 | 11 tries at the verdict, 18 s of CPU, 18 to 33 s | 5 tries, 6.4 to 7.0 s of CPU, 3.8 to 7 s; the same answer |
+| `why-not` of a job of 20,000 tasks that feed one, with a failed disk | 50,008 | Its trials ran out after 7.3 s of CPU: the cause was untested, with no cure | 7.9 to 8.5 s of CPU, 6.5 to 8 s; tested, with a cure of 5,002 edits |
 | `why-not` of a route one hop past the cap of 128 | 902 | 0.6.0: 102 tries, 39 s. Then 6 tries, 112 round trips, 1.3 s of CPU | 4 tries, 14 trips, 0.9 s; the same answer |
 | `why` of a queue's head after 4,000 of 5,000 were taken | 4,004 | partial, 3.4 s of CPU | complete, 1.7 s of CPU |
 
@@ -43,6 +43,8 @@ That is what shows that no node on the path has ignored a better offer. To follo
 ## What is left
 
 - The two jobs take about half a million lookups each, at 10 µs. In a fleet of up to 16 nodes, each task has each node asked whether it has assigned that task too. One lookup for a whole job's keys at a node would save most of them, but the trials find their cells key by key.
+- **The chain costs more in a larger fleet:** 1,000 tasks on 40 nodes took 7.6 s of CPU and 10 s, in one run. The trials of a choice's grounds ask every node whether it has assigned the task, which is the likely reason.
+  The test of a cure asks only the nodes that were heard and those with a cause (`Runner::speakers`). The same would probably do here, and was not tried.
 - The trials run on one core: 1.8 s for the chain, and 3.3 s for the wide job.
 - The trials of `why` about a queue still pass over it for each head, which is 1.4 s of the 1.7.
 - Just past the cap, the causes are all 256 inputs of the path, marked as untested. One hop further, the refused route is the only cause.
