@@ -68,3 +68,7 @@ Each step's own gain is from the second fleet, with that step alone switched off
   No trial accounts for their value, so nothing tells the search that it may end.
 - **Causes that trials add** take a wave for their way and one for its peers.
 - **A reset's dispute** still takes up to three waves: the sender's word, the receiver's acknowledgement, and the sender's index.
+- **Beside silent nodes** little has changed. With `--silence-quarter` on the 250 real nodes, 80 answers are the same, and their trips went from 10.0 to 9.0, and from at most 64 to 53.
+  A sender that nobody serves puts each receive in doubt, and those lookups then take two more tries at each trail.
+- **The wait was not measured.** At `2d818d05`, `lab bench incident --nodes 1000 --rate 30 --window-s 20 --qps 3` failed on one idle machine of 32 cores, with seeds 7503101, 7503202, 7503303 and 7503404.
+  Each time a planted write was not sealed within 10 s, before any question. No earlier build was run beside it, and the cause is not known.
