@@ -17,7 +17,8 @@ pub struct Step<'a> {
     old: &'a Roster,
     new: &'a Roster,
     format: Format,
-    keeps_racks: bool,
+    /// Whether it has other notaries than the version in force, or another quorum.
+    moves_seats: bool,
     /// Those of the version in office, and of the new one.
     duties: [&'a Duties; 2],
     leaving: Vec<NodeId>,
@@ -59,16 +60,15 @@ impl<'a> Step<'a> {
         let only_in = |one: &Roster, other: &Roster| -> Vec<_> {
             one.active().filter(|&node| !other.is_active(node)).collect()
         };
-        let duties = [survey.in_office(), version]
-            .map(|it| rosters.duties_at(it).unwrap_or(rosters.duties()));
+        let duties_at = |version| rosters.duties_at(version).unwrap_or(rosters.duties());
+        let duties = [survey.in_office(), version].map(duties_at);
         let format = rosters.format_at(version).unwrap_or(rosters.format());
-        let racks_at = |version| rosters.up_to(version).map(|it| it.racks().clone());
         Self {
             survey,
             old,
             new,
             format,
-            keeps_racks: racks_at(old.version) == racks_at(version),
+            moves_seats: seats_of(duties_at(old.version)) != seats_of(duties_at(version)),
             duties,
             leaving: only_in(old, new),
             joining: only_in(new, old),
@@ -90,7 +90,8 @@ impl<'a> Step<'a> {
         // New keys and addresses may be what brings a quorum back, and a revocation cannot wait.
         let is_urgent = (&old.program, old.timing, old.nodes.len())
             == (&new.program, new.timing, new.nodes.len())
-            && self.leaving.is_empty();
+            && self.leaving.is_empty()
+            && !(self.moves_seats && old.nodes == new.nodes && old.operators == new.operators);
         let has_quorum = seats - absent.len() >= office.quorum();
         if !self.leaving.is_empty() && !has_quorum {
             return Err(Obstacle::Outgoing(office.quorum(), down()));
@@ -102,7 +103,7 @@ impl<'a> Step<'a> {
         if !outdated.is_empty() {
             return Err(Obstacle::OldRelease(names(new, &outdated)));
         }
-        if old.nodes == new.nodes && self.keeps_racks {
+        if old.nodes == new.nodes && !self.moves_seats {
             return Ok(());
         }
         let absent = self.absent(next);
@@ -110,7 +111,7 @@ impl<'a> Step<'a> {
             absent.iter().copied().filter(|&it| self.is_unstarted(it)).collect();
         let awaited = usize::from(may_await && unstarted.len() == 1 && unstarted == self.joining);
         let is_staffed = next.notaries().len() - absent.len() + awaited >= next.quorum();
-        if !is_staffed && next.notaries() != office.notaries() && (has_quorum || !is_urgent) {
+        if !is_staffed && seats_of(next) != seats_of(office) && (has_quorum || !is_urgent) {
             let others: Vec<_> =
                 absent.into_iter().filter(|it| !self.joining.contains(it)).collect();
             let named = if others.is_empty() { &self.joining } else { &others };
@@ -194,6 +195,11 @@ impl<'a> Step<'a> {
         let then = row.and_then(|row| self.survey.roster(row.head.roster_version).member(node));
         then.map(|member| member.key) != self.new.member(node).map(|member| member.key)
     }
+}
+
+/// All that decides whether the nodes that run can seal.
+fn seats_of(duties: &Duties) -> (&[NodeId], usize) {
+    (duties.notaries(), duties.quorum())
 }
 
 impl Copies {

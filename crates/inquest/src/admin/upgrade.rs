@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use inquest_net::Dir;
-use inquest_roster::Format;
+use inquest_roster::{Duties, Format, Rosters};
 use serde_json::json;
 
 use super::inventory::Inventories;
@@ -29,9 +29,9 @@ pub async fn upgrade(dir: &Dir, presence: Presence) -> Result<Outcome> {
     let mut survey = Survey::take(dir).await?;
     let base = survey.rosters.clone();
     let mut reachable = [Format::LATEST, Format::Fifth, Format::Third].into_iter();
-    let reachable = reachable.find(|&format| hindrance(&survey, format, presence).is_none());
+    let reachable = reachable.find(|&format| hindrance(&survey, &root, format, presence).is_none());
     let mut format = reachable.unwrap_or(Format::Second);
-    let mut hindrance = hindrance(&survey, Format::LATEST, presence);
+    let mut hindrance = hindrance(&survey, &root, Format::LATEST, presence);
     // Doubts that are worked out from a stale table would be too wide, and for good.
     if reachable > Some(base.format()) && !is_sealing(&mut survey).await {
         format = Format::Second;
@@ -63,15 +63,21 @@ pub async fn upgrade(dir: &Dir, presence: Presence) -> Result<Outcome> {
 }
 
 /// What has to be done before `format` can be signed, if anything.
-fn hindrance(survey: &Survey, format: Format, presence: Presence) -> Option<String> {
+fn hindrance(survey: &Survey, root: &Root, format: Format, presence: Presence) -> Option<String> {
     let (roster, duties) = (survey.rosters.latest(), survey.rosters.duties());
     let old = survey.on_old_release(roster, format);
     if !old.is_empty() {
         return Some(format!("install this release on {}", names(roster, &old)));
     }
     let down: Vec<_> = roster.active().filter(|it| !survey.running.contains_key(it)).collect();
-    let voters = duties.notaries().iter().filter(|it| survey.running.contains_key(it)).count();
-    let is_enough = down.is_empty() || presence == Presence::Quorum && voters >= duties.quorum();
+    let can_seal = |duties: &Duties| {
+        let voters = duties.notaries().iter().filter(|it| survey.running.contains_key(it));
+        voters.count() >= duties.quorum()
+    };
+    // A format may deal the seats anew. This trial version is neither saved nor sent.
+    let trial = survey.rosters.upgraded(format, &root.key, None).ok();
+    let has_quorums = can_seal(duties) && trial.as_ref().map(Rosters::duties).is_none_or(can_seal);
+    let is_enough = down.is_empty() || presence == Presence::Quorum && has_quorums;
     (!is_enough).then(|| format!("start {}", names(roster, &down)))
 }
 

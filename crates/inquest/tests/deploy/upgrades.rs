@@ -124,6 +124,41 @@ fn each_later_format_waits_for_the_last_older_node_and_keeps_the_doubts_in_force
     site.put("r-4", "originate(10.4.0.0/16)");
 }
 
+/// In three racks of three, the sixth format seats all nine nodes in place of seven, and needs six.
+#[test]
+fn a_format_that_moves_seats_waits_for_a_quorum_of_the_new_notaries() {
+    let mut site = Site::founded_in(Format::Fifth, 9);
+    let founded = site.dir.rosters().unwrap();
+    let members = &founded.latest().nodes;
+    members.iter().for_each(|it| site.start(&it.name));
+    members.iter().for_each(|it| site.await_ready(&it.name));
+    let lines = members.iter().enumerate();
+    let lines = lines.map(|(index, it)| format!("{} {} rack={}\n", it.name, it.address, index / 3));
+    std::fs::write(site.path("nodes.txt"), lines.collect::<String>()).unwrap();
+    site.run(&["roster", "apply", "nodes.txt"]);
+    site.sealed_now();
+
+    let fifth = site.dir.rosters().unwrap();
+    let (seated, others): (Vec<_>, Vec<_>) = (members.iter().map(|it| it.name.as_str()))
+        .partition(|name| fifth.duties().is_notary(site.node(name)));
+    others.iter().chain(&seated[5..]).for_each(|name| site.kill(name));
+    site.put(seated[0], "originate(10.1.0.0/16)");
+    let said = site.printed(&["roster", "upgrade"]);
+    assert!(said.contains("for format 6, start") && said.contains(others[0]), "{said}");
+    assert_eq!(site.dir.rosters().unwrap().format(), Format::Fifth);
+
+    // Nor does such a version go out if it was signed while they ran.
+    let root = read_key(&site.dir.root_key_path()).unwrap();
+    site.dir.keep_rosters(&fifth.upgraded(Format::Sixth, &root, None).unwrap()).unwrap();
+    site.refuse(&["roster", "push"], "too few running notaries");
+    site.put(seated[0], "originate(10.2.0.0/16)");
+
+    site.start(others[0]);
+    site.await_ready(others[0]);
+    assert_eq!(upgrade(&site), (Format::Sixth, 2));
+    site.put(seated[0], "originate(10.3.0.0/16)");
+}
+
 #[test]
 fn a_loss_that_was_admitted_in_the_second_format_stays_a_gap_in_the_third() {
     let site = Site::running_in_the_second_format(4);
