@@ -15,7 +15,7 @@ use crate::index::Index;
 use crate::probe::{Probe, Target};
 use crate::rows::Row;
 use crate::tape::Tape;
-use crate::{Key, Log, Opened, Read, Record, Unread};
+use crate::{Entry, Key, Log, Opened, Read, Record, Unread};
 use print::Print;
 
 /// Follows a log block by block, with the last version of every key in memory. After an error it
@@ -72,13 +72,20 @@ impl IndexAudit {
     }
 
     /// Whether the last snapshot's run lists just what it has copies of, and nothing is wrong with the index of
-    /// any later block. Shows `each` those copies, and all records since.
+    /// any later block. Shows `each` those copies, and all records since. Reads nothing from before the last loss.
     pub fn passes_last_epoch(log: &Log, mut each: impl FnMut(&[Record]) -> Read<()>) -> Read<bool> {
         let (head, snapshot) = (log.head(), log.snapshot_before(log.head().end)?);
-        let mut audit = Self::resume(log, snapshot.end, usize::MAX, &mut each)?;
+        // Without a snapshot the state starts empty, at the log's start or with a block that admits a loss.
+        let start = snapshot.block.as_ref().map_or(0, |_| snapshot.end);
+        let mut audit = Self::resume(log, start, usize::MAX, &mut each)?;
         if let Some(info) = snapshot.block {
             let (block, copied) = (log.open(info.number)?, audit.index.flattened());
             if check_rows(copied.iter(), &block, |row| row.live)?.is_some() {
+                return Ok(false);
+            }
+        } else if snapshot.end > 0 {
+            let starts_anew = log.block_at(snapshot.end)?.origin == snapshot.end;
+            if !starts_anew || log.record(snapshot.end)?.entry != Entry::Lost {
                 return Ok(false);
             }
         }

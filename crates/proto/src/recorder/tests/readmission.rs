@@ -142,3 +142,31 @@ fn a_readmitted_node_answers_for_no_lie_of_the_one_before_it() {
         assert_eq!(is_lost, starts_afresh, "{case}");
     }
 }
+
+#[test]
+fn a_readmitted_node_needs_no_block_from_before_its_last_loss_and_still_finds_a_lie() {
+    let liar: Arc<dyn Conduct> = Arc::new(Liar::HidesWithdrawals);
+    for (conduct, starts_afresh) in [(Arc::new(Honest) as _, false), (liar, true)] {
+        let mut wire = Wire::line(3, 0);
+        wire.write(0, originations(0..2), true);
+        wire.run(2_500);
+        wire.conduct = conduct;
+        wire.lose_log(1);
+        wire.put(1, "link(r-0, 1)");
+        wire.run(2_500);
+        assert!(wire.holds(1, &route(0)));
+        wire.write(0, originations(0..1), false);
+        wire.run(1_200);
+        wire.kill(1);
+        wire.forget_lost_blocks(1);
+        wire.amend(|roster| roster.nodes[1].standing = Standing::Quarantined);
+        wire.amend(|roster| roster.nodes[1].standing = Standing::Active);
+        let origin = |view: &View| view.log.block_at(view.head.body.end - 1).unwrap().origin;
+        let before = wire.view(1, origin);
+        wire.conduct = Arc::new(Honest);
+        wire.restart(1);
+        wire.run(2_500);
+        assert_eq!(wire.view(1, origin) > before, starts_afresh);
+        assert!(!wire.holds(1, &route(0)) && wire.holds(1, &route(1)));
+    }
+}
