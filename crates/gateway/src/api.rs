@@ -22,7 +22,7 @@ use serde_json::json;
 use crate::access::Asked;
 use crate::format::{self, Draft, Format, JSON};
 use crate::gateway::Gateway;
-use crate::outbox::{Collected, PARTS, TICKET};
+use crate::outbox::{Collected, PARTS, RELEASE, TICKET};
 use crate::source::Queued;
 use crate::status::SharedStatus;
 use crate::transfer::Room;
@@ -158,10 +158,12 @@ async fn proof(
     let ticket = headers.get(TICKET).and_then(|it| it.to_str().ok()?.parse().ok());
     let (question, seals): (Question, Vec<_>) = decoded(body, "question").await?;
     asked.set(&question, &gateway.asker.cluster());
-    let open = ticket.and_then(|ticket| gateway.outboxes.open(ticket, &seals));
+    let knows_tasks = headers.get(RELEASE.0).is_some_and(|it| it == RELEASE.1);
+    let client = Collected { knows_tasks, seals, ..<_>::default() };
+    let open = ticket.and_then(|ticket| gateway.outboxes.open(ticket, client.clone()));
     let outlet = open.as_ref().map(|open| open.0.clone() as _);
     let reply = gateway.answer(question, outlet, move |gateway, inquiry| {
-        let collected = open.map_or(Collected { seals, ..<_>::default() }, |open| open.close());
+        let collected = open.map_or(client, |open| open.close());
         let proven = format::proven(inquiry, &collected, ticket.and(Some(&gateway.notes)));
         ([(PARTS, collected.parts)], proven).into_response()
     });

@@ -24,6 +24,8 @@ use crate::format::only_name_seal;
 /// The request's header with the ticket, and the reply's with the number of parts that were collected.
 pub(crate) const TICKET: &str = "inquest-ticket";
 pub(crate) const PARTS: &str = "inquest-parts";
+/// The request's header with the client's release, and this release. See [`Collected::knows_tasks`].
+pub(crate) const RELEASE: (&str, &str) = ("inquest-release", env!("CARGO_PKG_VERSION"));
 /// A part waits for this many bytes of pages, and ends with the first log past the second number.
 const PART_BYTES: [usize; 2] = [128 << 10, 512 << 10];
 const MAX_QUEUED_BYTES: usize = 128 << 20;
@@ -55,8 +57,11 @@ pub(crate) struct Outbox {
 pub(crate) struct Open(pub Arc<Outbox>);
 
 /// What a client has.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Collected {
+    /// Whether it is of this release. Any other is sent no tasks, since it could not decode a reply that has
+    /// a kind it does not know. Tasks only save time: it finds its own, as it does for a saved answer.
+    pub knows_tasks: bool,
     pub parts: usize,
     pub seals: Vec<Hash>,
     pub pages: HashMap<NodeId, HashSet<Hash>>,
@@ -85,12 +90,12 @@ type Read = (NodeId, Vec<Hashed>, Vec<Task>);
 
 impl Outboxes {
     /// None if another question has this ticket.
-    pub fn open(&self, ticket: u64, known_seals: &[Hash]) -> Option<Open> {
+    pub fn open(&self, ticket: u64, client: Collected) -> Option<Open> {
         let outbox = self.get(ticket);
         let is_new = outbox.state.send_if_modified(|state| {
             let is_new = state.phase == Phase::Unasked;
             if is_new {
-                (state.phase, state.collected.seals) = (Phase::Open, known_seals.to_vec());
+                (state.phase, state.collected) = (Phase::Open, client);
             }
             is_new
         });
@@ -162,7 +167,8 @@ impl Outlet for Outbox {
     fn put(&self, log: NodeId, pages: Vec<Hashed>, tasks: Vec<Task>) {
         self.state.send_if_modified(|state| {
             if state.phase == Phase::Open && state.queued_bytes < MAX_QUEUED_BYTES {
-                let read = (log, pages, tasks);
+                let read =
+                    (log, pages, if state.collected.knows_tasks { tasks } else { Vec::new() });
                 state.queued_bytes += bytes(&read);
                 state.queue.push_back(read);
             }
@@ -229,8 +235,8 @@ mod tests {
         let all = Outboxes::default();
         let mut first = all.next_part(7, true).boxed();
         assert!((&mut first).now_or_never().is_none(), "it may come before its question");
-        let open = all.open(7, &[]).unwrap();
-        assert!(all.open(7, &[]).is_none());
+        let open = all.open(7, Collected::default()).unwrap();
+        assert!(all.open(7, Collected::default()).is_none());
         open.0.put(NodeId(1), pages(10), Vec::new());
         assert!((&mut first).now_or_never().is_none(), "so little waits for the reply");
         open.0.put(NodeId(1), pages(200), Vec::new());
@@ -247,10 +253,23 @@ mod tests {
         assert!(all.all.lock().is_empty());
     }
 
+    #[test]
+    fn parts_have_tasks_only_for_a_client_of_this_release() {
+        for knows_tasks in [false, true] {
+            let all = Outboxes::default();
+            let open = all.open(1, Collected { knows_tasks, ..Collected::default() }).unwrap();
+            open.0.put(NodeId(1), pages(200), vec![Task::ConfirmLoss]);
+            let part = all.get(1).state.send_replace(State::default()).take_part();
+            let (_, pages, tasks) = &part.1[0];
+            assert_eq!((pages.len(), tasks.len()), (200, usize::from(knows_tasks)));
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn nobody_waits_for_a_question_that_is_abandoned_or_never_comes() {
         let all = Outboxes::default();
-        let (open, mut waiting) = (all.open(1, &[]), all.next_part(1, true).boxed());
+        let (open, mut waiting) =
+            (all.open(1, Collected::default()), all.next_part(1, true).boxed());
         assert!((&mut waiting).now_or_never().is_none());
         drop(open);
         assert!(waiting.await.is_none() && all.next_part(2, true).await.is_none());

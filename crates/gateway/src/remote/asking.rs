@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use axum::http::{Method, Request};
+use axum::http::{HeaderValue, Method, Request};
 use bytes::Bytes;
 use futures_util::future::{Either, select};
 use http_body_util::Full;
@@ -16,7 +16,7 @@ use itertools::Itertools;
 
 use super::{Answered, Basis, Remote, RemoteError};
 use crate::format::Proven;
-use crate::outbox::{PARTS, TICKET};
+use crate::outbox::{PARTS, RELEASE, TICKET};
 
 /// A gateway uses several seals at a time, for windows of different ages.
 const KEPT_SEALS: usize = 8;
@@ -94,7 +94,9 @@ impl Remote {
         known: &[Certified],
     ) -> Result<Request<Full<Bytes>>, RemoteError> {
         let known = known.iter().map(|it| it.seal().header.hash()).collect_vec();
-        self.request(Method::POST, "/api/proof", encode(&(question, known)))
+        let mut request = self.request(Method::POST, "/api/proof", encode(&(question, known)))?;
+        request.headers_mut().insert(RELEASE.0, HeaderValue::from_static(RELEASE.1));
+        Ok(request)
     }
 
     async fn open(

@@ -126,7 +126,7 @@ impl Reply {
         (self.status, problem["cause"].as_str().unwrap().to_owned())
     }
 
-    fn read(mut stream: TcpStream) -> Self {
+    pub fn read(mut stream: TcpStream) -> Self {
         let mut bytes = Vec::new();
         stream.read_to_end(&mut bytes).unwrap();
         let end = bytes.windows(4).position(|four| four == b"\r\n\r\n").unwrap();

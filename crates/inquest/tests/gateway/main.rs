@@ -12,10 +12,11 @@ mod typing;
 
 use common::{Cluster, eventually, inquest};
 use http::{Gateway, replaying, replaying_cut};
-use inquest_check::Answer;
+use inquest_check::answer::Stats;
+use inquest_check::{Answer, Proof, Task};
 use inquest_net::{Dir, read_key};
 use inquest_query::{Query, Verb};
-use inquest_roster::{SecretKey, Time};
+use inquest_roster::{NodeId, SecretKey, Time};
 use rustix::process::Signal;
 
 const ROUTE: &str = "route(10.1.0.0/16)";
@@ -175,6 +176,27 @@ fn a_full_gateway_says_busy_until_its_client_hangs_up() {
     gateway.await_text("/metrics", "inquest_gateway_walk_seconds_count 0\n");
     nodes.iter().for_each(|node| cluster.signal(node, Signal::CONT));
     gateway.await_text(&path, "\"complete\":true");
+}
+
+#[test]
+fn a_client_of_another_release_is_sent_no_tasks_and_gets_the_same_answer() {
+    let (cluster, at) = routed();
+    let trusted = inquest_check::Cluster::new(Dir::new(cluster.dir()).rosters().unwrap()).unwrap();
+    let (node, tuple) = (Some("r-3".into()), Some(ROUTE.into()));
+    let query = Query { node, tuple, at: Some(at.clone()), ..Query::default() };
+    let question = query.question(Verb::Why, &trusted, &jiff::Zoned::now()).unwrap();
+    let body = inquest_roster::encode(&(&question, None::<()>));
+    let gateway = Gateway::start(&cluster, &[]);
+    let digest = cluster.ask(&["why", "r-3", ROUTE, "--at", &at]).ok().answer().digest;
+    let own = env!("CARGO_PKG_VERSION");
+    for release in [None, Some("0.1.0"), Some("99.0.0"), Some(own)] {
+        let named = release.map(|it| format!("\r\nInquest-Release: {it}")).unwrap_or_default();
+        let reply = gateway.send("POST /api/proof", &format!("Host: localhost{named}"), &body);
+        let (proof, hints, _): (Proof, Vec<(NodeId, Task)>, Stats) =
+            inquest_roster::decode(&http::Reply::read(reply).body).unwrap();
+        assert_eq!(hints.is_empty(), release != Some(own), "{release:?}");
+        assert_eq!(proof.check_knowing(&trusted, None, hints).unwrap().0.answer.digest, digest);
+    }
 }
 
 #[test]
