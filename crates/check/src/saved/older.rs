@@ -32,8 +32,10 @@ pub(super) fn judge(saved: &Answer, drawn: &Answer, searched: &Answer, roster: &
     let is_listed = |gap: &Gap| saved.missing.iter().any(|it| it.node == gap.node);
     let is_searched =
         !lacks_pages(searched) && searched.missing.iter().all(|it| !it.retry || is_listed(it));
+    // A last renewal matters because no other came, so to undo it shows nothing. Only a search tests a lapse.
+    let is_refutable = |it: &Vertex| !it.is_renewal() && (is_searched || it.ran_out.is_none());
     let is_bystander = |id: &String| {
-        own.get(&**id).is_some_and(|it| !it.is_renewal())
+        own.get(&**id).is_some_and(|it| is_refutable(it))
             && found.get(&**id).is_none_or(|it| it.tested.is_none())
     };
     let has_another_rule = |old: &Vertex| {

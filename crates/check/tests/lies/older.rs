@@ -119,6 +119,20 @@ fn a_bystander_in_an_older_answer_never_counts_as_tested() {
     }
 }
 
+/// Saved by 0.6.0 on real processes. It names the heartbeat whose lapse ended a quorum.
+#[test]
+fn a_lapse_that_todays_search_has_no_pages_for_is_untested_and_no_bystander() {
+    let text = zstd::decode_all(&include_bytes!("older/0.6.0-lapse.json.zst")[..]).unwrap();
+    let Saved { roster, file, .. } = serde_json::from_slice(&text).unwrap();
+    let cluster = Cluster::new(Rosters::from_json(&roster).unwrap()).unwrap();
+    let checked = check_file(file.as_bytes(), &cluster).unwrap();
+    assert_eq!(checked.matches, Match::Unsearched);
+    let Content::Answer { answer, .. } = checked.content else { panic!() };
+    let causes = answer.vertices.iter().filter(|it| answer.root_causes.contains(&it.id));
+    let cause = causes.exactly_one().unwrap();
+    assert!(cause.tuple.starts_with("beat(a, ") && cause.is_untested() && cause.ran_out.is_none());
+}
+
 #[test]
 fn the_test_of_an_older_answers_own_causes_finds_its_bystanders() {
     let meant = ["bystander-0", "bystander-7", "bystander-13", "allow_one_another-3"];
