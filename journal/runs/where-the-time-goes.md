@@ -175,3 +175,7 @@ Round trips rose from 12 to 49, and the slowest was a withdrawal's `why`, as the
 | 50 a second | The client's CPU: 122 to 183 ms a question is 6 to 9 of its 8 cores. In the longer run the host also took a quarter of them, and 29% were idle, which is not explained. | 35 a second holds with a p99 of 970 ms. At 50 the backlog grows without end. |
 
 Not run at this size: `--hot`, `--beside-wide`, `deep`, the sizes of saved `incident` answers, and questions about day 29.
+
+## 0.7.0, 220 machines
+
+**The question:** what are the wait and the rate that holds at the full size and rate, with fewer waves and trials that go on from earlier work? The quarter rate has shorter hunts and smaller pages, and one machine has neither a network nor 2,400 logs.
