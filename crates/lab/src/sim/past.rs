@@ -185,7 +185,10 @@ impl Past {
         self.switch_off();
         for host in &self.world.hosts {
             let root = host.disk.folder().path().to_owned();
-            export(&host.disk, &root, &self.lab.dir.data_path(&self.lab.name(host.me)))?;
+            let folder = self.lab.dir.data_path(&self.lab.name(host.me));
+            // The new files take the place of the old, and are no backup of them.
+            host.disk.folder().remove("born")?;
+            export(&host.disk, &root, &folder)?;
         }
         Ok(())
     }
