@@ -34,8 +34,8 @@ These are the main ones. The other entries in `decisions/` refine them, or were 
 **The seal**
 
 - A committee [agrees by Tendermint](decisions/seal-votes.md) on [one table of all heads](decisions/seal-protocol.md), and on [the time](decisions/cluster-time.md).
-- The notaries keep [one log of the fleet's notes](decisions/one-log-of-the-fleets-notes.md), so a question [reads only its own topics](decisions/reading-the-fleets-notes.md).
-- When [every leader is slow](decisions/slow-leaders.md), timeouts grow and the traffic to the leader thins out. [After a stall](decisions/seals-after-a-stall.md), a seal gets time for its backlog.
+- The notaries keep [one log of the fleet's notes](decisions/one-log-of-the-fleets-notes.md), so a question [reads only its own topics](decisions/reading-the-fleets-notes.md), and [decodes only its own filters](decisions/the-filters-of-the-whole-fleet.md).
+- When [every leader is slow](decisions/slow-leaders.md), timeouts grow and the traffic to the leader thins out. [After a stall](decisions/seals-after-a-stall.md), the first seal is small.
 - The seal records [which nodes are cut off](decisions/cut-offs.md), so a dead node is a gap only where an answer needs it.
 - Askers [read losses from the roster and the seal](decisions/askers-read-losses-from-the-seal.md), where nobody can leave one out.
 - [A roster change moves few copies and seats](decisions/a-roster-change-moves-little.md).
@@ -52,7 +52,7 @@ These are the main ones. The other entries in `decisions/` refine them, or were 
 - `why` explains [a burst](decisions/bursts.md) or [a window](decisions/causes-of-a-window.md) of changes, since the last change says little. It [folds the dead paths](decisions/folding-the-hunt.md) that routers try after a withdrawal.
 - [Each cause is tested](decisions/testing-each-cause.md) by running the rules without it, and a `why-not` [runs a cure](decisions/why-not-tests-its-causes.md). At a deadline, the cause is [what failed to happen](decisions/naming-what-failed-to-happen.md), and [a guess about clocks only adds causes](decisions/a-guess-about-clocks-only-adds-causes.md).
 - Those [trials run on the whole fleet's inputs](decisions/trials-on-inputs.md), and [the logs overrule them](decisions/logs-overrule-the-notes.md). In a large fleet a `why-not` [reads one path](decisions/why-not-along-one-path.md).
-- Other software is [observed and explained afterwards](decisions/observed-tables.md), routers by [a passive tap](decisions/a-passive-tap.md). An observation's trigger is [chosen by undoing it](decisions/observed-triggers-by-undoing.md).
+- Other software is [observed and explained afterwards](decisions/observed-tables.md), routers by [a passive tap](decisions/a-passive-tap.md). An observation's trigger is [chosen by undoing it](decisions/observed-triggers-by-undoing.md), and an obstacle is [one that stood](decisions/what-stood-on-observed-tables.md).
 
 **Speed**
 
@@ -60,6 +60,8 @@ These are the main ones. The other entries in `decisions/` refine them, or were 
 - [A whole table is read in the order of its log](decisions/long-reads-and-long-tries.md), and a long try at the verdict waits for what it lacks.
 - [A gateway needs no trust](decisions/gateway.md). A client near it runs the question itself, so [an answer is checked once](decisions/check-once.md).
 - A search [bisects for an acknowledgement](decisions/an-acknowledgement-that-never-came.md), so a stuck link costs little. [All else that a question reads](decisions/what-a-typical-question-reads.md) serves a check.
+- A trail is fetched in [few waves](decisions/fewer-waves.md), and [trials go on from earlier work](decisions/trials-beside-pins-that-flap.md). [Fewer lookups](decisions/fewer-lookups.md) and [compiler settings](decisions/compiler-settings.md) gain little.
+- Large [`why-not`s](decisions/large-why-nots.md), [effects and tables](decisions/large-effects-and-tables.md) and [observed bursts](decisions/one-read-for-a-long-burst.md) mostly cost what their answers need.
 - The checker [repeats little work](decisions/less-work-in-each-verdict.md), and [a trial applies only the changes near its path](decisions/trials-that-cost-what-they-touch.md).
 
 **Testing**

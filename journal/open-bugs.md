@@ -14,7 +14,6 @@
 | `lab up --nodes 2400 --rate 1000 --liars 5`, 6004001, on 500 machines of one core; 6004003 at `--rate 200 --tick-ms 500` | [Sealing collapses at the first rate](runs/a-thousand-machines.md), which was not run again with the last two changes. At the second the horizon passes 10 s now and then. Neither benchmark finished planting there, which is untraced beyond the long ticks. |
 | `lab up --nodes 2400 --rate 20000 --liars 5`, 5804501, at `e1c72171`; `incident --qps 50`, 2840706073 | One `why-not` of 1,000 had a gap, "it depends on too many changes to try them all". It asked for a route's old value after a withdrawal, at a node whose link had become cheaper. Its cure was right. Untraced, and the client was overloaded. |
 | The same, with `--silence-quarter` | The horizon fell 24 s behind, although three quarters of the machines ran. Liars among the notaries that were left probably denied the quorum, as with [three sites](runs/faults-on-real-machines.md). Untraced. |
-| The outside case `stress_gone_of_one_task_is_quadratic`, at `e1c72171` | `why-not --gone` of one task of a large job took 31 s on an idle machine, where the case allows 30. An earlier build of 0.6.0 took 20 s, on another machine. Untraced. |
 | The outside case `guard_check_passes_relabelled_answer`, at `e1c72171` | It fails while it sets up, so it checks nothing. It uses the same reader of proofs as `guard_gateway_accuses_with_replaced_key`, which lacks the seals of format 5. |
 | sequences 57103193, 57103010, 57104291, 57104894 | A second `recover` doubts a sound node's downtime. Two writes need `--trust-tail` although a witness has kept its disk. `COPIES` lists a retired log that is whole. [None is a silent loss.](runs/data-safety-on-format-5.md#5000-fresh-sequences) |
 | sequences 810316, 811106, 510147, 510170 | They pass at `d22b1fee`. What mended them was not traced. |
@@ -43,31 +42,32 @@
 | `rr` and `observed::sweep`: [24 seeds of the last large sweep](runs/a-second-hundred-thousand-questions.md) | **Wrong answers that are not marked:** bystanders, and omitted causes and waits. Most are untraced. |
 | `why-not` about a route that a paused node has yet to take, staged on six nodes | The cause, the message that waits for that node, is true and tested. Its cure also reconnects the next hop, and that reset has no vertex. |
 | `rr` 15760000300, 57061000197, 57062000192, 5761000336, 57064000240, 57073000131; `rr16` with `INQUEST_VERBS=why,why-not,gone` 10273000003, 10273000036, 10273000098, 10273000171 | **Wrong answers that are not marked,** after [the closing pass](decisions/a-closing-pass-for-why-not.md). The last four are new, and fail on 0.6.0 too. |
-| `rr` 10173000104, with `INQUEST_VERBS=why,why-not,why-late,gone` | **A regression.** A clock has stalled for 7 s and a rising beat brings a tuple. The clock is named second, as having run out. |
-| `rr` 10573000172, 10573000006, 10573000154 and 10573000149, with `INQUEST_VERBS=why-not,gone` | The first three list no cure although one exists, since [none may turn a clock back](bugs/a-guess-about-clocks-was-called-tested.md). The last calls unreachable what would not help. |
-| `come_back` in `seal/tests/stalls.rs`, with 2,400 nodes, 40 MB/s and a pause of 24 s | [Not back after 90 s](decisions/seals-after-a-stall.md), on a build before the notes came in turns. Not run again. |
+| `rr` 10573000149, with `INQUEST_VERBS=why-not,gone` | It calls unreachable what would not help. |
+| `rr` 10975100038 and 10988200072, with `INQUEST_VERBS=why-not` | The judge demands a cure where the only one turns a clock back. The answer is marked, and looks right. |
+| [Sequences with an archive](runs/sequences-with-an-archive.md): 2784, 2309, 2588, 2418, 10396 and others | Gaps that stay, a sound node that admits a loss, and a `RECOVER` that does not end. About 2,200 of the 5,000 were run, on changing builds, and none after the last fix. |
+| `lab up --nodes 2400 --rate 5000 --liars 5`, 7502121 | [Restarts take 26 and 51 s, and a stall makes running nodes overdue.](runs/sealing-after-faults-on-2400-nodes.md) A starting node rebuilds its state only after its first seal, which may be why. |
+| The same, 7502111; `incident`, 1769275153 | One answer named a real reset and not the planted change. Untraced. |
+| `lab up --nodes 2400 --rate 20000 --liars 5`, 7502131 | [Up to 8% of the answers](runs/where-the-time-goes.md) were partial apart from deaths, where 0.6.0 had under 1% on another seed. Untraced. |
+| `lab bench cost --nodes 200 --rate 10 --window-s 30 --seed 3` written at `daa4e96b`, asked with `--seed 1 --cold --qps 10 --seconds 30` | Three `why`s behind a lying hub take about 100 round trips and 4 s of CPU. |
+| `lab bench cost --nodes 500 --rate 100 --window-s 20`, 7502004, asked with `--seed 1 --qps 10 --seconds 15 --silence-quarter` | A partial answer about a hung job has one more gap than at `daa4e96b`. Untraced. The worst question takes 53 to 81 round trips. |
+| The fleet with hunts in the test `costs` | Since `daa4e96b` its questions read 29% more pages, and its largest proof is 70% larger. It was recorded anew. Format 6 draws another fleet, and a lost try now asks for more; the two were not told apart. |
 | The copies' tests with 10% of messages lost | A witness of a busy log [lacks its gaps for over 30 s](bugs/one-full-disk-filled-all.md) on 2 to 5 of 96 seeds, on 0.6.0 too. |
 | `the_benchmark_of_lies…` in `inquest::lies`, 2288916978 | It failed once at idle priority, with eight times more work than cores. Untraced. |
 
 ## Cases that still fail
 
-Each is a script in [tools/cases](../tools/cases/README.md), with its cause if that is known. No fix has been tried for those of the last three rows.
+Each is a script in [tools/cases](../tools/cases/README.md), with its cause if that is known.
 
 | kind | cases |
 |---|---|
-| Lost inputs | `accept_loss_without_archive_never_returns` |
-| Regressions | `cutoff_set_to_now_has_no_cure`, `trail_ends_at_a_confederations_border`, `unused_neighbor_makes_why_not_partial`, `feed_made_before_its_table_is_a_gap_for_good` |
-| Outages | `limit_draining_a_queue_cuts_links`, which needs an order among a key's candidates in the engine; `four_even_racks_stop_with_one`; `tap_uses_up_frr_startup_timers` |
-| Leases | `restarted_standby_is_never_named`, `lost_quorum_names_one_of_three`, `why_omits_the_successors_arrival`, `why_not_omits_a_removed_member` |
-| Observed tables | `field_dask_cancel_blames_sound_input`, `field_dask_second_failed_input_is_unnamed`, `field_dask_why_erred_blames_sound_input`, `field_gone_hides_second_anycast_site`, `field_lifted_shutdown_is_blamed`, `field_refused_backup_hides_shutdown`, `client_slow_clock_dates_observations_early` |
-| Other wrong answers | `field_failed_last_run_is_unnamed`, `oncall_late_forgets_time_before_restart`, `oncall_failed_disk_is_charged_to_coordinator`, `oncall_changes_omits_new_rules`, `oncall_history_of_address_shows_stale_route` |
+| Outages | `limit_draining_a_queue_cuts_links`, which needs an order among a key's candidates in the engine; `tap_uses_up_frr_startup_timers` |
 | Needless gaps | `limit_other_filters_make_why_partial`, `oncall_idle_dead_node_is_on_the_trail` |
 
 ## From the tests of 0.7.0
 
 [Those tests](runs/tests-of-the-first-fixes-for-0.7.0.md) list their leads, with seeds. These were read or seen beside the fixes:
 
-- [What the fixes cost](runs/what-the-first-fixes-for-0.7.0-cost.md) was measured in two runs on one machine, and not at all for recording. Nothing has run on real machines since 0.6.0.
+- [What the fixes cost](runs/what-the-first-fixes-for-0.7.0-cost.md) was measured in two runs on one machine, and not at all for recording.
 - A change of any rule, or a node's own readmission, evaluates every key in one step. A node that is readmitted to a false index is named for `lost_data`, although no write is gone.
 - `why` of a key that came and went in the burst in which the clock got its first value names the renewal, and not the tick. Behind over 64 rivals in a queue, `why-not` names none.
   The orders in which a cure is tried delay nodes, and not single links.
@@ -75,8 +75,6 @@ Each is a script in [tools/cases](../tools/cases/README.md), with its cause if t
 - A true `why-not` of 0.6.0 about a missed slot may still be `REVISED`, since today's adds the tick and has no lapse. Not run.
 - An archived seal that leads to a roster with new keys may be signed with them. A notary on the older roster would then take it for damaged, and vote. Read, and not tried.
 - Late writes: answers have their gap only once the first write is back. A keeper that trickles blocks holds the owner at 503 until another gives the branch.
-- **A regression:** a confederation's exports are `UNEXPLAINED`, [since its members are in the path](bugs/tap-misread-messages.md). The fix stays, since the old bug was an unmarked wrong answer.
-  A rule that takes any suffix of the best path would link the wrong version in plain networks, so the tap must first log that it is in a confederation.
 - The spool of a tap of 0.6.0 has not been read by the new one.
 - Only the searches for versions were made to [say when they are cut](bugs/a-cut-read-passed-for-a-whole-one.md). The other caps have not been gone through.
 - The page: "Why?" on a flapping row explains only the last change, and offers no next question. After a quarantine, "What did it cause?" says that results still rest on a false step.
@@ -119,14 +117,14 @@ Each is a script in [tools/cases](../tools/cases/README.md), with its cause if t
   Hosts that an earlier release listed without racks keep their witnesses ([why](decisions/assumed-racks.md)). A step of the clock after a boot still empties the tap's spool, which leaves a gap.
   The units in `deploy/` pass `systemd-analyze verify`, and have not run under systemd.
 - Data: after two unmarked restores, one history can get no `BRANCH`. `roster add` before `recover` exits 1, and lists the node.
-  `accept-loss` still orders the blocks of two branches by date, if no page that is left links either to the sealed head. An emptied notary reports a false margin.
+  `accept-loss` still orders the blocks of two branches of one era by date, if no page that is left links either to the sealed head. An emptied notary reports a false margin.
 - Answers: The cluster refuted a `why-not` of 0.4.0 with the same outcome and causes, and an `effects` that passes offline.
   In a partition, a node's past was a gap although its usual witnesses were in reach. A `LIMIT` line of `why-late` said that a hold was lifted, which it was not.
   Nothing proves that the exit code is as stable as the digest.
 - Availability: a lying keeper holds up a restored node. The horizon was 20 s behind after all notaries were restored.
   A check of a time that may be real or the cluster's takes a refusal for ambiguity. Twice, a paused node of 0.4.0 stopped answering during an upgrade.
-- Feeds: `why` of 1,200 quick observed changes takes 10 s. nginx's default limit of 1 MB breaks the page's export of a large answer.
-- Recovery: after a power loss, damage to a notary's journal can still pass for a torn write. [Restores that no disk shows](decisions/restores-that-no-disk-shows.md) are argued, with no code tried.
+- Feeds: `why` of [a long burst under BGP's rules](decisions/one-read-for-a-long-burst.md) takes 20 s or more. nginx's default limit of 1 MB breaks the page's export of a large answer.
+- Recovery: of the [restores that no disk shows](decisions/restores-that-no-disk-shows.md), only those to new files are caught. Witnesses forget that their folders are copies if they restart before the owner starts.
   The horizon lagged by 11 and 21 s in the act `old-notaries`, with seeds 2016341 and 2016542, which held when run again.
 - Dask and feeds: `why-not` of a task whose input was cancelled ends at its own release, and one that waits for a task in `no-worker` ends at that wait. `why-late` does not name a task that had the worker's only thread.
   A `Feed` that only observes, with the default `renews`, vouches for a subscription that died silently. A table that a feed has yet to give counts as empty inside rules.
@@ -173,11 +171,11 @@ Each is a script in [tools/cases](../tools/cases/README.md), with its cause if t
 
 ## The archive
 
-- It takes 16.1 bytes an event on 2,400 nodes, against a goal of 14. See [the two forms](decisions/an-archive-of-whole-blocks.md). It has [run under faults](runs/the-archive-under-faults.md) on 12 nodes, but not in the simulator or against Amazon's S3.
+- It takes 16.1 bytes an event on 2,400 nodes, against a goal of 14. See [the two forms](decisions/an-archive-of-whole-blocks.md). It has [run under faults](runs/the-archive-under-faults.md) on 12 nodes and in the simulator, but not against Amazon's S3.
 - Notaries on disks that were restored without a mark [do not wait for a store that is down](decisions/what-the-archive-lacks.md), and seal a second history until it is back.
 - Two lying witnesses can hold `recover` for ten minutes. No test has two. A liar with over 65,536 catalog folders in one log makes it exit 1.
 - A plain copy to another bucket loses the checked versions, and `HTTPS_PROXY` is ignored. The policy's conditions were run against SeaweedFS only, and only to show that nodes pass them.
-- The simulator's sequences have no archive: a file has 4,096 blocks, and the archivist sleeps and draws unseeded numbers.
+- No test forges the proof of sealing in a catalog.
 - After `accept-loss` of a hole, a keeper that turns up more than `--hot` later gives nothing back, unless it has the log up to the loss.
   On 7 nodes, the first file of a log with an accepted hole was still on some disk after 200 s. That may have been the script's mistake.
 - A spare that is released just before its keepers archive a file keeps its copy until that expires.

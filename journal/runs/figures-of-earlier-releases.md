@@ -280,3 +280,39 @@ That build did not check the trails to leads.
 
 The run at 50 a second lasted only 8 s, and the client did not keep up. At 35 a second, the p50 was 342 ms and the p99 3.0 s.
 Of 30 saved answers, the median had 3.6 MB and the largest 21 MB, where the goals are 1.5 and 10.
+
+## Incidents on 2,400 nodes at `e1c72171`
+
+`e1c72171`, `inquest lab bench incident`, with 20,000 events a node a second and four dead nodes. The fleet had 220 virtual machines of 8 cores, and the gateway and its client one each.
+Each column is one run on the same fleet and incidents, with new questions. Their traffic went through tunnels, and their speed varies between runs. [The report](where-the-time-goes.md) shows where the time goes.
+
+| questions a second | 10 | 20 | 35 | 50, for 8 s | 50, for 20 s | 10, while a machine dies | 2, each a new command with no gateway | goal |
+|---|---|---|---|---|---|---|---|---|
+| questions | 300 | 300 | 350 | 400 | 1,000 | 200 | 30 | |
+| p50, ms | 202 | 162 | 155 | 2,504 | 12,679 | 194 | 471 | 50 |
+| p99, ms | 1,239 | 770 | 970 | 8,179 | 18,971 | 1,603 | 1,162 | 250; 500 for the last two |
+| CPU of the client, ms | 176 | 131 | 122 | 183 | 171 | 211 | 625 | 60 with the gateway |
+| CPU of the gateway, ms | 23 | 15 | 10 | 12 | 11 | 19 | | |
+| CPU of all nodes, ms | 297 | 210 | 158 | 233 | 116 | 257 | 957 | 20 |
+| round trips: median, most | 4, 88 | 4, 22 | 4, 26 | 4, 65 | 4, 59 | 5, 24 | 7, 15 | 12 at the median |
+| cause verified; a lead, % | 98.3; 1.7 | 98; 2 | 98.6; 1.4 | 97.5; 2.5 | 97.5; 2.4 | 96; 4 | 100; 0 | 98 together |
+| partial; partial and not about a death, % | 10; 0.7 | 10; 0.3 | 10; 0.3 | 10; 0.3 | 11; 0.8 | 11; 0.5 | 17; 0 | 5 for the second |
+| with a `LIMIT` line, % | 0 | 0.3 | 0.3 | 0 | 0.5 | 0.5 | 0 | 1 |
+| judged wrong | 0 | 0 | 0 | 0 | 1 | 0 | 0 | 0 |
+
+The wrong answer was a `why-not` that was partial for no good reason. At 50 a second the wait grows for as long as the questions keep coming.
+
+With a quarter of the machines silent, 75 questions had a p50 of 0.6 s and a p99 of 5.2 s, where the goal is 2 s. All but one were partial, 31% showed neither cause nor lead, and none was wrong. The horizon fell 24 s behind.
+
+The fleet needs CPU to spare. On 160 machines, where some nodes were starved, an earlier build had a p99 of 3.0 s at 10 a second. Most of those answers listed a running node as cut off, which the benchmark counts as wrong.
+
+## Release 0.6.0 against 0.5.0
+
+`lab bench incident --nodes 300 --rate 100 --window-s 20 --qps 10 --seconds 20 --seed 5804401`, three times for each build in turn, on an idle machine of 32 cores. Each build ran its own judge, and no answer was wrong.
+
+| | 0.5.0 | `e1c72171` |
+|---|---|---|
+| p50, ms | 84, 63, 89 | 40, 44, 43 |
+| p99, ms | 752, 448, 489 | 268, 365, 199 |
+| CPU of the gateway and the client, ms | 290, 213, 300 | 83, 89, 70 |
+| partial, % | 37, 43, 36 | 17, 13, 14 |

@@ -141,7 +141,7 @@ So one machine hid the tail that 2,400 busy nodes showed with nearly the same bu
 
 **The question:** the search for a stuck link's acknowledgement now bisects, and the trails to leads are checked again. What is the wait at the full size with both? Neither the large replies nor the long trails show on one machine.
 
-Seed 5804501. It took 395 core-hours. The seed and the machines differ from the run before, so the two compare only roughly. [Figures](../../docs/figures.md#incidents-on-2400-nodes) has every rate.
+Seed 5804501. It took 395 core-hours. The seed and the machines differ from the run before, so the two compare only roughly. [Every rate](figures-of-earlier-releases.md#incidents-on-2400-nodes-at-e1c72171) is listed.
 The table is for the first 300 questions, at 10 a second.
 
 | ms | typical | 90% | slowest 1% |
@@ -179,3 +179,43 @@ Not run at this size: `--hot`, `--beside-wide`, `deep`, the sizes of saved `inci
 ## 0.7.0, 220 machines
 
 **The question:** what are the wait and the rate that holds at the full size and rate, with fewer waves and trials that go on from earlier work? The quarter rate has shorter hunts and smaller pages, and one machine has neither a network nor 2,400 logs.
+
+`19fd22f9` with frame pointers, seed 7502131. It took 295 core-hours. The seed and the machines differ from the run before. [Figures](../../docs/figures.md#incidents-on-2400-nodes) has every rate.
+No answer of 2,010 was judged wrong. The table is for the first 250 questions, at 10 a second.
+
+| ms | typical | 90% | slowest 1% |
+|---|---|---|---|
+| **wait** | **178** | **485** | **1,482** |
+| limit | 31 | 48 | 48 |
+| times the limit | 5.7 | 10 | 31 |
+| computing: the verdict | 33 | 58 | 544 |
+| computing: checking pages | 51 | 184 | 363 |
+| waiting for one of the asker's threads | 5 | 16 | 42 |
+| waiting for the first nine tenths of a wave's logs | 67 | 149 | 355 |
+| waiting for its last tenth | 17 | 74 | 175 |
+| waiting for the seal, notes and evidence | 2 | 1 | 0 |
+| logs, MB, round trips | 177, 1.2, 5 | 308, 5.2, 7 | 514, 9.4, 24 |
+
+| % of the cores | product and tunnel | kernel | waiting for a disk | taken by the host | idle | sent, MB/s |
+|---|---|---|---|---|---|---|
+| client | 18 | 7 | 0 | 0 | 75 | 2 |
+| client, in the first 12 s at 50 a second | 71 | 13 | 0 | 1 | 15 | 7 |
+| gateway, then | 5 | 18 | 0 | 8 | 68 | 76 |
+| gateway, in the next minute | 2 | 11 | 0 | 39 | 48 | 26 |
+| median machine of the fleet | 32 | 13 | 1 | 3 | 49 | 17 |
+
+**The waits at 10 and 35 a second have not moved, within what seeds and machines differ by.** The p99 while a machine dies fell from 1.6 to 0.9 s. The slowest questions take half the round trips, but read twice the logs.
+They were `why`s of a node's death, of cost rises and of withdrawals. So the last were last for more work.
+
+Release 0.7.0 also checks more than 0.6.0, and [that costs requests](../decisions/large-why-nots.md). More answers were partial apart from deaths, 1 to 8% against under 1%. That is untraced.
+
+| what stands in the way of | what | the measurement |
+|---|---|---|
+| The median | A question reads about 180 logs in five waves, and [each lookup serves a check](../decisions/fewer-lookups.md). | 84 ms of waiting and 84 of computing, where either alone is over the goal of 50 |
+| The tail | The asker computes for most of it, and a verdict runs on one core. | 907 of 1,482 ms |
+| 50 a second | The client's CPU: 135 ms a question is 6.8 of 8 cores, so any delay leaves a backlog. Its profile is flat: tasks 36%, the verdict 18%, first touches of memory 9%. | Its cores were 80 to 93% busy. The waits of over 20 s came when the gateway's machine lost 43% to its host, and sent under half as much. |
+| | [Compiler settings](../decisions/compiler-settings.md) | They gain a tenth at most. |
+
+Halving the CPU or the waves now takes a log format in which a node's step proves what its peers had sent, so that a trail reads its own nodes and not all their peers. That was not designed.
+
+Not run at this size: `--hot`, `--beside-wide`, `--silence-quarter`, a cold command, `wide`, `deep`, and questions about day 29.
