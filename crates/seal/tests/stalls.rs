@@ -54,19 +54,23 @@ fn calm_down(fleet: &mut Fleet, calm_ms: u64) -> u64 {
     stale_at.ms_since(back)
 }
 
+fn most_passed_by(fleet: &Fleet) -> usize {
+    let passed_by = |seal: &Seal| {
+        seal.table.rows().filter(|it| it.head.body.closed < seal.header.horizon).count()
+    };
+    fleet.promises.seals.values().map(|it| passed_by(&it.0)).max().unwrap()
+}
+
 fn come_back(nodes: u16, bytes_per_us: u64, pause_ms: u64, calm_ms: u64) -> Comeback {
     let mut fleet = started(nodes, bytes_per_us);
     let paused = stall(&mut fleet, pause_ms);
     let (height, took_ms) = (fleet.promises.height() + 1, calm_down(&mut fleet, calm_ms));
-    let passed_by = |seal: &Seal| {
-        seal.table.rows().filter(|it| it.head.body.closed < seal.header.horizon).count()
-    };
     let lacks_notes = |row: &&Row| {
         !paused.contains(&row.head.signer) && row.notes.unwrap().until < row.head.body.closed
     };
     Comeback {
         took_ms,
-        overdue: fleet.promises.seals.values().map(|it| passed_by(&it.0)).max().unwrap(),
+        overdue: most_passed_by(&fleet),
         without_notes: fleet.promises.latest().table.rows().filter(lacks_notes).count(),
         new_leaders: fleet
             .promises
@@ -96,6 +100,41 @@ fn the_first_seal_after_a_long_stall_is_small_and_the_notes_follow() {
 fn no_seal_of_a_large_fleet_grows_with_the_stall() {
     let it = come_back(600, 16, 28_000, 1_000);
     assert!(it.largest_changes_kb < 1_024 && it.took_ms < 5_000 && it.overdue == 0, "{it:?}");
+}
+
+/// The stall is too short for an outage. The hold-up begins before, with or after the new leader's round.
+#[test]
+fn a_leader_that_was_held_up_reads_its_reports_before_it_proposes() {
+    let stalled = || {
+        let mut fleet = started(200, 100);
+        stall(&mut fleet, 5_000);
+        fleet
+    };
+    let mut rehearsal = stalled();
+    rehearsal.run(1_000);
+    let leader = rehearsal.leader();
+    [0, 8, 16, 32].into_par_iter().for_each(|after_ms| {
+        let mut fleet = stalled();
+        fleet.run(after_ms);
+        let back = fleet.now().plus_ms(450);
+        fleet.machine(leader).pause_until(back);
+        fleet.run(2_000);
+        assert_eq!((fleet.leader(), most_passed_by(&fleet)), (leader, 0), "after {after_ms} ms");
+    });
+}
+
+/// The leader cannot read all reports in the time that the others give it.
+#[test]
+#[should_panic(expected = "running nodes were passed by")]
+fn known_issue_busy_notaries_pass_nobody_by_after_a_short_stall() {
+    let mut fleet = started(200, 100);
+    stall(&mut fleet, 4_000);
+    for notary in fleet.notaries() {
+        fleet.machine(notary).pace = Some(Pace { message_us: 5_000, bytes_per_us: 100 });
+    }
+    let height = fleet.promises.height();
+    fleet.run_until(20_000, |it| it.promises.height() > height + 1);
+    assert_eq!(most_passed_by(&fleet), 0, "running nodes were passed by");
 }
 
 /// The first leader after the stall proposes late, and keeps saying that it is up.

@@ -59,6 +59,8 @@ pub(super) struct Round {
     pub propose_at: Option<Time>,
     /// At the leader: until when it may wait for reports, and when it next shows that it is up.
     pub gather_until: Time,
+    /// How much of the time that it is held up the leader may still spend on reading reports.
+    pub make_up_ms: u64,
     pub show_life_at: Option<Time>,
     /// The proposal, when it came, and the cluster's time then.
     pub proposal: Option<(Arc<Proposal>, Time, Time)>,
@@ -185,6 +187,7 @@ impl Round {
             repeats: 0,
             propose_at: None,
             gather_until: now,
+            make_up_ms: intervals.gather_ms(),
             show_life_at: None,
             proposal: None,
             changes: None,

@@ -61,10 +61,12 @@ impl Notary {
     }
 
     pub(super) fn propose(&mut self) {
-        let now = self.now.steady;
-        if self.height.round.propose_at.take_if(|at| *at <= now).is_none() {
-            return;
-        }
+        let (now, round) = (self.now.steady, &mut self.height.round);
+        let Some(due) = round.propose_at.take_if(|at| *at <= now) else { return };
+        // The reports that came while the leader was held up are still unread.
+        let held_ms = now.ms_since(due).min(round.make_up_ms);
+        round.make_up_ms -= held_ms;
+        round.gather_until = round.gather_until.max(now.plus_ms(held_ms));
         if self.is_seated() && !self.may_vote() {
             return self.give_up();
         }
