@@ -80,7 +80,8 @@ fn accept_loss_keeps_the_archived_part_of_a_log_that_no_disk_has() {
 
     assert!(cluster.run(&accept).exits(1).stderr.contains("--without-archive"));
     std::fs::rename(&away, &folder).unwrap();
-    assert!(cluster.run(&accept).ok().stdout.contains("the end of its log"));
+    let accepted = cluster.run(&accept).ok();
+    assert!(accepted.stdout.contains("the end of its log"), "{accepted}");
     fleet.assert_has_its_past(&before);
 }
 
