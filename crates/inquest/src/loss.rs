@@ -10,7 +10,7 @@ use inquest_query::{AskError, Asker, resolve_at_node};
 use inquest_roster::NodeId;
 use inquest_rules::find_node;
 
-use crate::admin::{Retrieval, accept_for_gone_owner, accept_lost_end, goes_on};
+use crate::admin::{Kept, Retrieval, accept_for_gone_owner, accept_lost_end, goes_on};
 use crate::exit;
 
 /// Longer than a node takes to search for its data, and then to get the loss sealed.
@@ -69,11 +69,17 @@ async fn accept_keeping_the_past(
 ) -> anyhow::Result<String> {
     let tell = async || tell_node(args, asker, node, name).await;
     let kept = accept_lost_end(dir, asker, (node, name), args.trust_former_keys).await?;
-    let Some(time) = kept else { return tell().await };
-    anyhow::ensure!(
-        goes_on(asker.client(), node, async || tell().await.is_ok()).await,
-        "the loss is sealed, but {name} does not record yet; `inquest status` shows what it waits for"
-    );
+    let time = match kept {
+        None => return tell().await,
+        Some(Kept::Linked(time)) => tell().await.map(|_| time)?,
+        Some(Kept::Sealed(time)) => {
+            anyhow::ensure!(
+                goes_on(asker.client(), node, async || tell().await.is_ok()).await,
+                "the loss is sealed, but {name} does not record yet; `inquest status` shows what it waits for"
+            );
+            time
+        }
+    };
     Ok(format!("the end of its log, after {time}"))
 }
 

@@ -26,7 +26,7 @@ use serde_json::{Value, json};
 use tracing_subscriber::fmt::MakeWriter;
 
 pub use self::recover::gone_owner::accept_for_gone_owner;
-pub use self::recover::lost_end::{accept_lost_end, goes_on};
+pub use self::recover::lost_end::{Kept, accept_lost_end, goes_on};
 pub use self::retrieval::Retrieval;
 use self::survey::Survey;
 pub use self::upgrade::{Presence, upgrade};

@@ -21,13 +21,21 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// Longer than it takes to go on, if it lacks nothing else.
 const UNAIDED: Duration = Duration::from_secs(8);
 
-/// When the last block closed that is kept. None if the node waits for something else, or for more.
+/// When the last block closed that is kept, of a log that lacks its sealed head.
+pub enum Kept {
+    /// An era has put it in the seal.
+    Sealed(Time),
+    /// The sealed head proves it already. The node has yet to be told to go on.
+    Linked(Time),
+}
+
+/// None if the node waits for something else, or for more.
 pub async fn accept_lost_end(
     dir: &Dir,
     asker: &Asker,
     (node, name): (NodeId, &str),
     trusts_former_keys: bool,
-) -> Result<Option<Time>> {
+) -> Result<Option<Kept>> {
     let client = asker.client();
     // A node that is still starting would take the word for its whole log, once it has searched.
     let has_searched = async || {
@@ -51,16 +59,19 @@ pub async fn accept_lost_end(
                 .context("cannot tell how much of the log is left; --whole-log gives it all up")?,
         };
         let Some(kept) = last_sound_head(&proposal, node).await else { return Ok(None) };
-        anyhow::Ok((!is_linked(asker, node, &kept).await).then_some((proposal, kept)))
+        anyhow::Ok(Some((proposal, kept, is_linked(asker, node, &kept).await)))
     };
     // A plan that is made while the node still searches may take it for the sign of a wider restore.
     if !lacks_sealed_log(client, node).await
-        && (propose().await?.is_none()
+        && (propose().await?.is_none_or(|(.., is_linked)| is_linked)
             || !eventually(PATIENCE, async || lacks_sealed_log(client, node).await).await)
     {
         return Ok(None);
     }
-    let Some((proposal, kept)) = propose().await? else { return Ok(None) };
+    let Some((proposal, kept, is_linked)) = propose().await? else { return Ok(None) };
+    if is_linked {
+        return Ok(Some(Kept::Linked(kept.closed)));
+    }
     let doubts_no_other = proposal.doubts_only(node);
     let Proposal { survey, report, .. } = proposal;
     ensure!(
@@ -75,7 +86,7 @@ pub async fn accept_lost_end(
         eventually(PATIENCE, async || sealed_version(client, node).await > Some(version)).await,
         "the loss is sealed, but {name} has yet to see that; `inquest status` shows what it waits for"
     );
-    Ok(Some(kept.closed))
+    Ok(Some(Kept::Sealed(kept.closed)))
 }
 
 /// The plan's head for the node, if that is before the sealed one and nobody has the end.
