@@ -60,6 +60,9 @@ Each is a script in [tools/cases](../tools/cases/README.md), with its cause if t
 
 | kind | cases |
 |---|---|
+| Lost writes | `late_keeper_after_rotation`, `restore_beside_an_empty_folder_is_silent` |
+| Leases | `lease_flap_omits_needed_member`, `lease_names_undone_lapse` |
+| A false alarm | `late_keeper_calls_archive_damaged` |
 | Outages | `limit_draining_a_queue_cuts_links`, which needs an order among a key's candidates in the engine; `tap_uses_up_frr_startup_timers` |
 | Needless gaps | `limit_other_filters_make_why_partial`, `oncall_idle_dead_node_is_on_the_trail` |
 
@@ -79,6 +82,10 @@ Each is a script in [tools/cases](../tools/cases/README.md), with its cause if t
 - Only the searches for versions were made to [say when they are cut](bugs/a-cut-read-passed-for-a-whole-one.md). The other caps have not been gone through.
 - The page: "Why?" on a flapping row explains only the last change, and offers no next question. After a quarantine, "What did it cause?" says that results still rest on a false step.
   "Where else did it change?" counts a minute each way, and fails for a tuple with a value. A job's question fills in a node for the next one, a window's subtitle can count one change, and a job that is gone is green.
+
+## From the tests of the speed work and format 6
+
+[The counts and leads](runs/tests-of-the-speed-work-and-format-6.md) are in their report. [A review](runs/review-of-tests-changed-with-format-6.md) lists the judges that are still looser than in 0.6.0.
 
 ## From a trial of the manual
 

@@ -1,6 +1,6 @@
 # `accept-loss` spoke of the whole log, and kept its archived part
 
-**Found by** `accept_loss_keeps_the_archived_part_of_a_log_that_no_disk_has`, which failed in 8 of 43 runs.
+**Found by** `accept_loss_keeps_the_archived_part_of_a_log_that_no_disk_has`, which failed in 8 of 44 runs.
 
 **How it showed.** The command said that no witness could give the node's whole log. Yet the past was kept, and its answers were the same as before.
 
