@@ -56,3 +56,4 @@ Each of the 22 scripts that left `tools/cases` has a test of its case. Only the 
 
 The tester's `admin_earlier_release_takes_upgraded_folder` gives up unless `roster upgrade` ends at exactly format 5. It now ends at 6, so the script stops before its check.
 It needs only a format that the old release cannot read: at least 5 for 0.5.0, and 6 for 0.6.0. That is as strict. `deploy/downgrades.rs` tests the mark on the folder, but runs no old release.
+With that one line changed, it holds on `19fd22f9` against both releases.
