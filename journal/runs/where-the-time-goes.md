@@ -219,3 +219,28 @@ Release 0.7.0 also checks more than 0.6.0, and [that costs requests](../decision
 Halving the CPU or the waves now takes a log format in which a node's step proves what its peers had sent, so that a trail reads its own nodes and not all their peers. That was not designed.
 
 Not run at this size: `--hot`, `--beside-wide`, `--silence-quarter`, a cold command, `wide`, `deep`, and questions about day 29.
+
+### 1,000 nodes on one machine
+
+`lab bench incident --nodes 1000 --rate 30 --window-s 20 --qps 3 --seconds 30`, on 32 cores. The bound, a p99 of 600 ms on five new seeds, is **missed on both that gave figures.** With 90 questions, the p99 is the slowest one.
+
+| build, seed | p50, p99 in ms | |
+|---|---|---|
+| `19fd22f9`, 7502501 | 70; 2,411 | One `why-not` of a cut link spent 2.3 s in its verdict. The next slowest kind had 645 ms. A small fleet ran beside it for a part of the time. |
+| `19fd22f9`, 7502602 | 273; 7,218 | The slowest waited for logs, and another took 93 round trips. A fleet of 12 nodes was written and asked beside it, so the machine may have been full. |
+| `2d818d05`, 7503101, 7503202, 7503303, 7503404 | None | On another machine, a planted write was not sealed within 10 s. |
+| 0.6.0 and `05e188a7` in turn, 7611101, 7611202, 7611303 | None | On such a machine, all six were stopped after 205 s. Both builds filled the cores, and their horizons fell 17 to 43 s behind. So the row above is probably overload. |
+
+No answer was wrong.
+
+### Day 29
+
+`lab bench old --qps 10 --seconds 10` at `19fd22f9`, one run each on a shared machine. The history is thinned, and written under the virtual clock.
+
+| p50, p99 in ms | day 29 | with a hub down | the last minute's p50 | goal |
+|---|---|---|---|---|
+| `--nodes 12 --daily-s 5`, seed 7502311 | 45; 282 | 43; 266 | 42 | 1.5 times the last minute |
+| `--nodes 5 --rate 500 --archive file://…`, with 30 ms added, seed 7502312 | 184; 717 | 189; 873 | 59 | p99 2 s |
+
+No answer about day 29 was wrong. **Both runs exited 1,** since a third of the answers about the last minute had a gap over the fleet's downtime: the written folders passed for [a copied fleet](../bugs/a-copied-fleet-passed-for-a-power-cut.md).
+The benchmark no longer hands over their times of birth, and has not been run since. An earlier run, at `daa4e96b`, had twice the wait because [its window ended in a crash](../bugs/old-window-ended-in-a-crash.md).
