@@ -51,6 +51,7 @@
 | `lab bench cost --nodes 200 --rate 10 --window-s 30 --seed 3` written at `daa4e96b`, asked with `--seed 1 --cold --qps 10 --seconds 30` | Three `why`s behind a lying hub take about 100 round trips and 4 s of CPU. |
 | `lab bench cost --nodes 500 --rate 100 --window-s 20`, 7502004, asked with `--seed 1 --qps 10 --seconds 15 --silence-quarter` | A partial answer about a hung job has one more gap than at `daa4e96b`. Untraced. The worst question takes 53 to 81 round trips. |
 | `lab bench incident --nodes 1000 --rate 30 --window-s 20 --qps 3`, 7502501, 7502602 and 7503101 | [The p99 is 2.4 and 7.2 s, or planting fails.](runs/where-the-time-goes.md#1000-nodes-on-one-machine) Untraced. |
+| The page's test `behind a TLS proxy…`, at `c8c9b8b5` | It failed once: the test's proxy replied 502 for a paused gateway. It probably reused a closed connection, and now opens one for each request. That cause was not shown. |
 | The fleet with hunts in the test `costs` | Since `daa4e96b` its questions read 29% more pages, and its largest proof is 70% larger. It was recorded anew. Format 6 draws another fleet, and a lost try now asks for more; the two were not told apart. |
 | The copies' tests with 10% of messages lost | A witness of a busy log [lacks its gaps for over 30 s](bugs/one-full-disk-filled-all.md) on 2 to 5 of 96 seeds, on 0.6.0 too. |
 | `the_benchmark_of_lies…` in `inquest::lies`, 2288916978 | It failed once at idle priority, with eight times more work than cores. Untraced. |

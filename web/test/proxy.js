@@ -22,7 +22,9 @@ export async function startProxy(gateway, dir) {
   const server = createServer({ key: readFileSync(key), cert: readFileSync(cert) }, (from, to) => {
     const { url = "", method, headers } = from;
     if (!url.startsWith(`${PREFIX}/`)) return void to.writeHead(404).end();
-    const onward = request(gateway + url.slice(PREFIX.length), { method, headers }, (reply) =>
+    // A kept connection that the gateway has closed would give a 502 while it still runs.
+    const options = { method, headers, agent: false };
+    const onward = request(gateway + url.slice(PREFIX.length), options, (reply) =>
       reply.pipe(to.writeHead(reply.statusCode ?? 502, reply.headers)),
     );
     onward.on("error", () => (to.headersSent ? to : to.writeHead(502)).end("<h1>Bad Gateway</h1>"));
